@@ -9,7 +9,7 @@ import pytest
 from readers.sentences import T, framed, tagged, vdm
 
 from wakemap.area import MARGIN_M, Area
-from wakemap.readers import Reports, Skipped, _header, _positions, _rows, read_file
+from wakemap.readers import Reports, Skipped, _cells, _header, _positions, _rows, read_file
 
 ONE, OTHER = 367_000_001, 367_000_002
 ARMOUR = [chr(code) for code in (*range(48, 88), *range(96, 120))]
@@ -19,6 +19,7 @@ ARMOUR = [chr(code) for code in (*range(48, 88), *range(96, 120))]
 def test_a_table_has_the_cells_that_the_csv_module_finds(mark):
     header = _header.find([mark.join(["time", "lon", "lat", "sog", "cog", "name"])], {})
     cells = "1", "", " 2", "3 ", '"4"', f'"5{mark}6"', '"a""b"', ' "7"', '"8"9', 'c"d', "é#\t", "\0"
+    cells += ("9" * 50,)
     lines = [mark.join([a, "1", b, "1", c, d]) for a, b, c, d in product(cells, repeat=4)]
     [chunk] = _rows.chunks([(2, lines)], header, header.index, Skipped())
     rows = enumerate(csv.reader(lines, delimiter=mark, skipinitialspace=True), 2)
@@ -27,11 +28,19 @@ def test_a_table_has_the_cells_that_the_csv_module_finds(mark):
     ]
 
 
+@pytest.mark.parametrize("thousands", ["", ",", "."])
+def test_an_array_of_cells_gives_the_numbers_that_each_gives_alone(thousands):
+    signs = "", "1", "-", ".", "e", "_", ",", " ", "\0 ", "\x1c", "nan", "(1)", "0x", "e999", "٣"
+    for cell in map("".join, product(signs, repeat=3)):
+        column = _cells.Column(np.array([cell.encode()]))
+        np.testing.assert_equal(*(_cells.numbers(its, thousands) for its in (column, [cell])))
+
+
 def test_a_line_within_a_quoted_cell_is_no_row():
     header = _header.find(["time,lon,lat,sog,cog,name,more,last"], {})
     lines = ['1,2,3,4,5,"a', "b", 'c",,', "6,7,8,9,10,d,,"]
     [chunk] = _rows.chunks([(2, lines)], header, header.index, Skipped())
-    assert (chunk.lines.tolist(), chunk.cells["t"]) == ([2, 5], ["1", "6"])
+    assert (chunk.lines.tolist(), [*chunk.cells["t"]]) == ([2, 5], ["1", "6"])
 
 
 def test_a_blocks_reports_are_what_pyais_decodes():

@@ -3,9 +3,9 @@
 import math
 import re
 import unicodedata
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -27,6 +27,35 @@ _ANGLE = re.compile(
 )
 
 
+class Column(Sequence[str]):
+    """Cells as an array of UTF-8, since a string for each would cost more than reading them."""
+
+    def __init__(self, raw: NDArray[np.bytes_]) -> None:
+        self.raw = raw.astype(f"S{np.strings.str_len(raw).max(initial=1)}")
+
+    def __len__(self) -> int:
+        return len(self.raw)
+
+    def __getitem__(self, at: Any) -> Any:
+        return list(Column(self.raw[at])) if isinstance(at, slice) else self.raw[at].decode()
+
+    def __iter__(self) -> Iterator[str]:
+        return map(bytes.decode, self.raw.tolist())
+
+    @cached_property
+    def distinct(self) -> tuple[list[str], Ids]:
+        raw, index = np.unique(self.raw, return_inverse=True)
+        return list(Column(raw)), index
+
+
+def distinct(cells: Sequence[str]) -> tuple[list[str], Ids]:
+    """With the index of each cell among them."""
+    if isinstance(cells, Column):
+        return cells.distinct
+    index = {cell: at for at, cell in enumerate(dict.fromkeys(cells))}
+    return list(index), np.fromiter(map(index.__getitem__, cells), int, len(cells))
+
+
 def plain(cell: str) -> str:
     return unicodedata.normalize("NFKC", cell).replace("\u2212", "-").strip().casefold()
 
@@ -42,8 +71,8 @@ def is_empty(cell: str) -> bool:
 
 def each(cells: Sequence[str], parse: Callable[[str], Any], dtype: Any = float) -> NDArray[Any]:
     """`parse` of every cell, called once for each distinct one."""
-    parsed = dict(zip(distinct := dict.fromkeys(cells), map(parse, distinct), strict=True))
-    return np.fromiter(map(parsed.__getitem__, cells), dtype, len(cells))
+    some, index = distinct(cells)
+    return np.fromiter(map(parse, some), dtype, len(some))[index]
 
 
 def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") -> Floats:
@@ -54,10 +83,9 @@ def numbers(cells: Sequence[str], thousands: str = "", hemispheres: str = "") ->
     be an angle such as `40°38.5'N`.
     """
     values = None
-    if thousands != "." and "_" not in "".join(cells):
-        filled = [cell or "nan" for cell in cells] if "" in cells else cells
+    if isinstance(cells, Column) and thousands != "." and b"_" not in cells.raw.tobytes():
         with suppress(ValueError):
-            values = np.fromiter(map(float, filled), float, len(cells))
+            values = np.where(cells.raw == b"", b"nan", cells.raw).astype(float)
     if values is None:
         values = each(cells, lambda cell: _number(cell, thousands, hemispheres))
     values[np.isinf(values)] = np.nan

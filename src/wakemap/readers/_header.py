@@ -135,7 +135,7 @@ def find(lines: Sequence[str], mapping: Mapping[str, str], positions_only: bool 
     usual = max(rows, key=lambda row: widths[len(row)], default=cells)
     width = len(cells) if "".join(usual[len(cells) :]).strip() else max(len(cells), len(usual))
     header = Header(start, delimiter, cells, width, index, usual, below if is_units else [])
-    for field in index.keys() & _WANTED.keys() - {"t"}:
+    for field in (field for field in index if field in _WANTED and field != "t"):
         unit = "".join(header.units[index[field] :][:1])
         if word(unit) not in ("", "unit", "units", *_UNITS[field]):
             raise SourceError(

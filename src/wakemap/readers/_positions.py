@@ -23,8 +23,10 @@ def among(lines: Sequence[str]) -> dict[tuple[str, str], Position]:
     bodies, payloads, checks = zip(*found, strict=True)
     sums = np.bitwise_xor.reduce(_bytes(bodies), axis=1)
     is_sound = sums == np.frombuffer(bytes.fromhex("".join(checks)), np.uint8)
-    six = (armoured := _bytes(payloads)) - 48 - (armoured > ord("W")) * np.uint8(8)
-    bits = np.unpackbits(six[..., None] << 2, axis=2, count=6).reshape(len(six), -1)
+    six = (armoured := _bytes(payloads)) - 48 - 8 * (armoured > ord("W"))
+    bits = np.unpackbits((six[..., None] << 2).astype(np.uint8), axis=2, count=6).reshape(
+        len(six), -1
+    )
     is_b = six[:, 0] == _CLASS_B
     bits[is_b, 50:] = bits[is_b, 46:-4]  # From the speed on, its fields come four bits earlier.
 

@@ -13,12 +13,14 @@ from typing import IO, Any, TextIO
 import numpy as np
 from numpy.typing import NDArray
 
+from wakemap.readers._cells import Column
 from wakemap.readers._header import Header
 from wakemap.readers.reports import Ids, Mask, Skipped, SourceError
 
 WRONG_CELLS = "wrong number of cells"
 _BLOCK_CHARACTERS = 1 << 20
 _MAX_LINES_IN_ROW = 32
+_CELL_BYTES = 40
 _SECTOR = 512
 _HOLE = re.compile(rb"[\0\xff]{%d,}" % _SECTOR)
 
@@ -91,7 +93,7 @@ def chunks(
     for first, block in text:
         end = header.line * (first == 1)
         keep, cells = _regular(block, header, index, least)
-        keep[:end] = False
+        keep[:end], others = False, dict[int, Sequence[str]]()
         for at in np.flatnonzero(~keep).tolist():
             if at < end:
                 continue
@@ -105,20 +107,34 @@ def chunks(
                     "feed each table as a file of its own"
                 )
             if least <= len(row) <= header.width:
-                keep[at], cells[at] = True, used(row)
+                keep[at], others[at] = True, used(row)
             else:
                 skipped.add(WRONG_CELLS, f"line {first + at}: {len(row)}, not {named}")
         if len(kept := np.flatnonzero(keep)):
-            columns = (cells if keep.all() else cells[kept]).T.tolist()
+            places = kept.searchsorted(list(others)).tolist()
+            columns = (
+                _column(its[kept], places, [row[k] for row in others.values()])
+                for k, its in enumerate(cells.T)
+            )
             yield Chunk(first + kept, dict(zip(index, columns, strict=True)))
+
+
+def _column(raw: NDArray[np.bytes_], at: list[int], others: list[str]) -> Sequence[str]:
+    """With those other cells at these places. An array would cut a long cell, or its last NUL."""
+    raw[at] = encoded = [cell.encode() for cell in others]
+    if raw[at].tolist() == encoded:
+        return Column(raw)
+    cells = raw.astype(object)
+    cells[at] = encoded
+    return [cell.decode() for cell in cells]
 
 
 def _regular(
     block: list[str], header: Header, index: Mapping[str, int], least: int
-) -> tuple[Mask, NDArray[np.object_]]:
+) -> tuple[Mask, NDArray[np.bytes_]]:
     """The lines that are plainly one row each, which numpy can split as `_row` would, and their
-    cells in use. Such a line has no stray quote, no cell that begins with a space, and a time that
-    begins with a digit."""
+    cells in use. Such a line is ASCII, with no stray quote and no cell that begins with a space.
+    Its cells in use are short, and its time begins with a digit."""
 
     def each(test: Callable[[str, str], int], text: str) -> NDArray[np.int64]:
         return np.fromiter(map(test, block, repeat(text)), int, len(block))
@@ -126,17 +142,20 @@ def _regular(
     mark, whole = header.delimiter, "\n".join(block)
     marks = each(str.count, mark)
     regular = (least <= marks + 1) & (marks < header.width)
-    odd = sum(each(contains, text) for text in ('"', f"{mark} ", "\r") if text in whole)
-    odd += each(str.startswith, " ") if "\n " in whole or whole[:1] == " " else 0
+    odd = [each(contains, text) for text in ('"', f"{mark} ", "\r") if text in whole]
+    odd += [each(str.startswith, " ")] if "\n " in whole or whole[:1] == " " else []
     cell = rf'(?! )(?:"[^"\r]{{,999}}"|[^"\r{mark}]{{,999}})'
     line = re.compile(rf"{cell}(?:[{mark}]{cell}){{{least - 1},{header.width - 1}}}")
-    for at in np.flatnonzero(odd).tolist():
+    for at in np.flatnonzero(sum(odd)).tolist():
         regular[at] = bool(line.fullmatch(block[at]))
-    cells = np.full((len(block), len(index)), "", object)
+    if not whole.isascii() or "\0" in whole:
+        regular &= [line.isascii() and "\0" not in line for line in block]
+    cells = np.zeros((len(block), len(index)), f"S{_CELL_BYTES}")
     if lines := list(compress(block, regular.tolist())):
         columns = list(index.values())
-        cells[regular] = np.loadtxt(lines, object, None, mark, usecols=columns, quotechar='"')
-    return regular & np.strings.isdigit(cells[:, list(index).index("t")].astype("U1")), cells
+        cells[regular] = np.loadtxt(lines, cells.dtype, None, mark, usecols=columns, quotechar='"')
+    regular &= ~cells.view(np.uint8)[:, _CELL_BYTES - 1 :: _CELL_BYTES].any(axis=1)
+    return regular & np.strings.isdigit(cells[:, list(index).index("t")].astype("S1")), cells
 
 
 def _is_wordy(row: list[str], header: Header) -> bool:

@@ -238,14 +238,15 @@ def parse(cells: Sequence[str], form: str, thousands: str = ",") -> Floats:
     elif form == "spreadsheet":
         seconds = np.rint((_cells.numbers(cells, thousands) - _DAYS_TO_1970) * 86_400)
     else:
+        cells, index = _cells.distinct(cells)
         with suppress(ValueError):  # Ten times as fast, if all are like 2024-01-31T12:00:00.
             if (
                 "%" not in form
                 and set(map(len, cells)) == {19}
                 and "".join(cells)[16::19] == ":" * len(cells)
             ):
-                return np.array(cells, "datetime64[s]").astype(float)
-        seconds = _cells.each(cells, lambda cell: _parse_one(cell.strip(), form))
+                return np.array(cells, "datetime64[s]").astype(float)[index]
+        seconds = np.array([_parse_one(cell.strip(), form) for cell in cells], float)[index]
     return np.where(np.abs(seconds) <= _LAST_T, seconds, np.nan)
 
 
