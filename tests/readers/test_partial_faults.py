@@ -203,3 +203,11 @@ def test_noisy_vessels_that_turn_as_they_please_lose_no_live_row(recorded, seed)
         frames.append(pd.DataFrame({"time": T + s, "track": vessel, "lon": lon, "lat": lat} | said))
     reports, _ = recorded(pd.concat(frames))
     assert np.sum(reports.t < T + 250) == 50 * len(frames)
+
+
+def test_vessels_that_are_silent_for_an_hour_at_their_berths_show_no_leap_of_the_clock(tmp_path):
+    frame = sailing(every_s=60, for_s=1800)
+    berths = frame[frame.time == frame.time.min()].assign(sog=0.0)
+    later = frame[frame.time > frame.time.min()].assign(time=lambda its: its.time + 3660)
+    reading = as_file(tmp_path, pd.concat([berths, later]))
+    assert (len(reading.reports), reading.skipped.notes) == (len(frame), {})

@@ -54,7 +54,9 @@ def _steps_of(by_s: float, reports: Reports, order: Any) -> tuple[Any, Fix, Floa
     at = np.flatnonzero((abs(abs(dt) - by_s) < LEG_S[1]) & is_same)
     a, b = Fix.of(reports[order[at]]), Fix.of(reports[order[at + 1]])
     said, true_s = (a.vx + b.vx + 1j * (a.vy + b.vy)) / 2, dt[at] - np.sign(dt[at]) * by_s
-    miss_m, under_way = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s), abs(said) > 1
+    miss_m = abs(np.dot([1, 1j], b.moved_m(a)) - said * true_s)
+    # One that is at rest at either end may have been switched off at its berth.
+    under_way = (abs(said) > 1) & (np.minimum(a.speed, b.speed) > KNOT_M_S)
     return at, a, true_s, under_way, under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))
 
 
