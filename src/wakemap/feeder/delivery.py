@@ -146,7 +146,8 @@ class FileDelivery:
         t, lon, lat = reading.positions.T
         fixes, kinds = np.c_[t, *fleet.area.to_xy(lon, lat)], np.asarray(reading.reports.ais)
         for is_ais in np.unique(kinds).tolist():
-            its = rows[among := np.flatnonzero(kinds == is_ais)]
+            among = np.flatnonzero(kinds == is_ais)
+            its = rows if len(among) == len(rows) else rows[among]
             source = self._source(kind := f"{ledger.name} {'ais' if is_ais else 'radar'}", past)
             near, range_m = ledger.near(source, its.t[0]), None if is_ais else self.range_m
             before = ledger.rows_before(source, its.t[0])
@@ -158,8 +159,8 @@ class FileDelivery:
             own += [call for call in past.during if call.source == source]
             stated = stated_by(own)
             watch = Watch(0, 0, Disc(0, 0, 1), source, is_ais)
-            saved = [*ledger.other_rows(source, past)]
-            its = Batch.joined([part.columns() for part in (its, *saved)])
+            if saved := [*ledger.other_rows(source, past)]:
+                its = Batch.joined([part.columns() for part in (its, *saved)])
             fresh = np.pad(past.fresh[among], (0, len(its) - len(among)))
             made = watches.batches(its, fresh, watched, sectors, stated, watch)
             for sector, chosen, batch in made:

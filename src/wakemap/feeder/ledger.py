@@ -260,7 +260,7 @@ class Ledger(Outbox):
             calls += during + self._calls(old, first_t - _DAY_S, last_t + _DAY_S, -len(name), name)
             calls = list(dict.fromkeys(calls))
             migrate.check_old_runs(reading, [] if as_new else _old_runs(calls, name), keyed)
-        held = _rows_held(calls, names)
+        held = _rows_held(calls, names) if calls else {}
         self._find_targets(held, placed, np.flatnonzero(~np.asarray(reading.reports.ais)))
         own = {call: rows for call, rows in held.items() if (rows >= 0).any()}
         versions = {call.claim for call in own} | {its.id for its in whole}

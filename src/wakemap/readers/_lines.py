@@ -62,7 +62,9 @@ class Lines:
 
     def has_digests(self, digests: list[int]) -> Mask:
         """For each, whether this file begins with such lines."""
-        return np.isin(np.array(digests, np.uint64), self._chain[1:] >> np.uint64(1))
+        own, wanted = self._chain[1:] >> np.uint64(1), np.array(digests, np.uint64)
+        own.sort()  # In place: `isin` would take several copies, and seconds.
+        return np.asarray(own[own.searchsorted(wanted) % len(own)] == wanted)
 
     def ending(self, line: int) -> Ending:
         return Ending(line, self.digest(line - 1), int(self._hashes[line]))
