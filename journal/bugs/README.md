@@ -362,6 +362,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Under a duty of 1%, greetings, keys and hand-overs waited](greetings-wait-under-a-duty.md)
 - [A gzip body was saved unchecked](gzip-body-unchecked.md)
 - [A craft whose disk hung passed for healthy](hung-disk-looks-healthy.md)
+- [A lossy link looked sound during a long gap](a-lossy-link-looked-sound-in-a-gap.md)
 - [A counted batch was called invalid](invalid-but-counted.md)
 - [A database beyond mending took its sound journals along](journals-of-a-lost-database.md)
 - [Large forecasts all timed out, and slow readers pinned their answers](large-questions-starve-each-other.md)

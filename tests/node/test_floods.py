@@ -32,7 +32,7 @@ def test_callers_share_a_rendering_of_the_metrics_but_none_from_before_they_aske
     monkeypatch.setattr(metrics, "generate_latest", MagicMock(side_effect=[b"first", b"second"]))
 
     async def scrape():
-        api = metrics.Metrics(*(MagicMock() for _ in range(6)), None)
+        api = metrics.Metrics(*(MagicMock() for _ in range(7)), None)
         together = await asyncio.gather(*(api.serve(None) for _ in range(50)))
         return {reply.body for reply in together}, (await api.serve(None)).body
 

@@ -11,6 +11,7 @@ from calls import eventually, rows
 from machines import WAKEMAP, Machines
 
 from wakemap.cli._health import print_table
+from wakemap.node.links.losses import Losses
 
 HOSTS = "10.7.0.1", "10.7.0.2", "10.7.0.3"
 
@@ -70,10 +71,18 @@ def test_a_lossy_link_is_shown_and_given_as_the_cause(lan, options, hooks):
 
     with ThreadPoolExecutor(8) as sensors:
         causes = eventually(lambda: set(sensors.map(refusal, range(8))) - {None})
-    assert all(re.search(r"links lose \d+%", why) and "overloaded" not in why for why in causes)
+    for why in causes:
+        assert re.search(r"links lose \d+%", why) and "overloaded" not in why
 
     lan.sh(2, "nft flush ruleset")
     eventually(lambda: all(c["link_loss"] == c["behind_s"] == 0 for c in members(lan, 0)), 120)
+
+
+def test_a_lossy_link_stays_lossy_through_a_long_gap_and_an_idle_one_is_forgotten():
+    losses = Losses(taken=2, missed=12)
+    shares = [losses.review() for _ in range(12)]
+    assert shares[:7] == pytest.approx([12 / 14] * 7)
+    assert shares[-1] is None
 
 
 @pytest.mark.long
