@@ -93,7 +93,7 @@ The heap is also trimmed before the first large read that follows a fuse. That w
 
 Digests of patterns, points, flow lines and grids are the same to the bit, for those two fleets and for one whose watches are guessed. `test_fuse_work.py` bounds the bytes that a cell takes.
 
-Of the 230 MB, 55 are mapped files, and about 65 are imports and the replica. SciPy's `linalg` allocates 9 of those, for four LAPACK routines. Loading its private `_flapack` alone would spare most, but would tie us to SciPy's layout.
+Of the 230 MB, 55 are mapped files, and about 80 are imports and the replica. SciPy's `linalg` allocates 9 of those, for four LAPACK routines. Loading its private `_flapack` alone would spare most, but would tie us to SciPy's layout.
 
 **The 359 MB of one craft among 300 real patrols are still untraced.** No smaller trial came near:
 
