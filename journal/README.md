@@ -274,6 +274,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 - [A power cut on radios](a-power-cut-on-radios.md)
 - [The last seconds of agreement on radios](the-last-seconds-of-agreement.md)
 - [Three hundred real craft on a channel that collides](three-hundred-real-craft.md)
+- [Why craft on radios refuse batches](refusals-on-radios.md)
 - [Every measured run](results.md)
 - [The baseline](baseline.md)
 - [On separate machines](separate-machines.md)

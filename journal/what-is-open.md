@@ -38,7 +38,7 @@ The targets are not met. [Benchmarks](../docs/benchmarks.md#radios) has the figu
 2. [The boot's piece](the-bytes-of-a-save.md) is the largest part of a save. Deriving it by subtraction gained 6 kbit/s, and gave wrong answers. [Ordinals for names, and columns for leaps](names-and-headers.md) are not built.
 3. [A new fleet on real craft](three-hundred-real-craft.md#a-new-fleet-of-patrols-after-the-work-on-radios) takes 60 to 64 kbit/s after its first minute, and 100 in it, which is no proven gain over 0.8.0. Its load is detail, and wholes for craft that take off. Its leaps have 790 bytes, and [a heal in 30 s](passing-leaps-on.md) needs under 300. A day-old heal takes 29 to 31 s.
 4. Craft that change sector take 216 kbit/s in simulation, for 70. Keepers without a base would still leave 175, so their bodies must shrink.
-5. An old fleet that boots all at once refuses batches at first. A new lane among young patrols can take 108 s to be listed.
+5. [A craft that loses its keepers refuses batches](refusals-on-radios.md), and two patches cut that in the model. There, killing a third of a fleet 15 s after its boot jams the channel with cards, which is untraced. A new lane among young patrols can take 120 s to be listed.
 6. Not run: a whole hour, the strait, ten real minutes of partition, and a heal on 300 real craft.
 
 `test_limits.py`'s heal of 50 craft on direct links passes by its seed. Three seeds of six take 34 to 37 s, and one more byte in a save flips it.

@@ -11,7 +11,9 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [a-lone-row-ends-no-outage](a-lone-row-ends-no-outage.patch) | 90056d54 | [sensors-that-seem-to-watch](../bugs/sensors-that-seem-to-watch.md) |
 | [a-range-only-beside-fixes](a-range-only-beside-fixes.patch) | 90056d54 | [sensors-that-seem-to-watch](../bugs/sensors-that-seem-to-watch.md) |
 | [a-test-of-crowded-lanes](a-test-of-crowded-lanes.patch) | 781baeae | A test of radars without ids over crowded lanes |
+| [a-trace-of-slow-saves](a-trace-of-slow-saves.patch) | e0b2d733 | [refusals-on-radios](../refusals-on-radios.md) |
 | [added-craft-sponsor-each-other](added-craft-sponsor-each-other.patch) | 90056d54 | [waits-that-stay](../waits-that-stay.md) |
+| [afresh-for-a-late-keeper](afresh-for-a-late-keeper.patch) | e0b2d733 | [refusals-on-radios](../refusals-on-radios.md) |
 | [afresh-unasked](afresh-unasked.patch) | 80d6ab9e | [the-bytes-of-a-save](../the-bytes-of-a-save.md) |
 | [an-origin-awaits-its-marks](an-origin-awaits-its-marks.patch) | 7f411725 | [what-no-key-can-do](../what-no-key-can-do.md) |
 | [an-overdraft-for-a-new-piece](an-overdraft-for-a-new-piece.patch) | 4dc8c5e4 | [what-a-leap-holds](../what-a-leap-holds.md) |
@@ -41,6 +43,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [pay-a-crossing-by-its-distance](pay-a-crossing-by-its-distance.patch) | bd37458c | [counts-that-stay-wrong](../counts-that-stay-wrong.md) |
 | [pulses-that-keep-up-after-a-break](pulses-that-keep-up-after-a-break.patch) | 90056d54 | [a-pulse-waited-while-its-watch-grew](../bugs/a-pulse-waited-while-its-watch-grew.md) |
 | [pulls-that-ride-on-wakings](pulls-that-ride-on-wakings.patch) | 84033729 | [an-unread-craft](../an-unread-craft.md) |
+| [quiet-keepers-go-sooner](quiet-keepers-go-sooner.patch) | e0b2d733 | [refusals-on-radios](../refusals-on-radios.md) |
 | [reads-await-a-hand-over](reads-await-a-hand-over.patch) | 90056d54 | [a-roll-call-awaits-hand-overs](../a-roll-call-awaits-hand-overs.md), [waits-that-stay](../waits-that-stay.md) |
 | [room-for-noisy-tracks](room-for-noisy-tracks.patch) | 90056d54 | [noisy-radars-lose-their-tracks](../bugs/noisy-radars-lose-their-tracks.md) |
 | [scraps-set-no-bar](scraps-set-no-bar.patch) | df8bb7a7 | [a-glimpse-unlisted-a-young-lane](../bugs/a-glimpse-unlisted-a-young-lane.md) |
