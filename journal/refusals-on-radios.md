@@ -66,7 +66,7 @@ The machine was full, but the sensors were under 30 ms late in the runs that we 
 | In the first 25 s | 34, 0, 1, 2 | 0, 9, 0 |
 | In the next 20 s | 7, 5, 11, 4 | 4, 5, 5 |
 
-**The changes have no proven gain here.** In all six logged runs, only one craft refused anything. It flew at the fleet's edge with two neighbours, of which one went out of range. Its save then had to go through the other, after the same wait for eight beats.
+**The changes have no proven gain here.** In all six logged runs, only one craft refused anything. It flew at the fleet's edge with two neighbours, of which one went out of range. Its save then had to go through the other, after the same wait for eight beats. That was its first refusal in five runs. In the sixth it was a first save, sent afresh.
 On 100 kbit/s that fleet filled half of its channel, and refused 133 and 20.
 
 ## The choice
