@@ -10,19 +10,23 @@ from wakemap.replication import wire
 from wakemap.replication.members.overlay import RINGS
 from wakemap.replication.spread.bridges import Bridges
 
-SIZE = 130
+_OPEN = pytest.mark.xfail(reason="each may be on the smaller side of a cut", strict=True)
+HALF_OFF = pytest.param(130, 60, marks=_OPEN)
 
 
-def formed(seed):
-    fleet = Fleet(SIZE, seed)
+def formed(size, seed):
+    fleet = Fleet(size, seed)
     fleet.settle()
     return fleet
 
 
 @pytest.mark.long
-def test_few_pull_from_a_craft_that_answers_but_cannot_catch_up():
-    fleet, askers = formed(240670), set()
+@pytest.mark.parametrize(("size", "off"), [(130, 0), (165, 55), HALF_OFF])
+def test_few_pull_from_a_craft_that_answers_but_cannot_catch_up(size, off):
+    fleet, askers = formed(size, 240670), set()
     slow = fleet.hosts[7]
+    for host in fleet.hosts[size - off :]:
+        host.crash()
 
     def drops(source, target, message):
         if target == slow.address and isinstance(message, wire.Pull):
@@ -41,7 +45,7 @@ def test_few_pull_from_a_craft_that_answers_but_cannot_catch_up():
 @pytest.mark.long
 @pytest.mark.parametrize("few", [10, 25])
 def test_the_smaller_side_finds_the_only_link_to_the_larger(few):
-    fleet = formed(240671)
+    fleet = formed(130, 240671)
     small, large = fleet.hosts[:few], fleet.hosts[few:]
     fleet.partition(small)
     fleet.clock.run(12)

@@ -39,7 +39,8 @@ _ENOUGH_STRANGERS = 4
 """The sweep waits for so many to be heard of, or invited: after a heal all would answer."""
 _CROWD = 100
 """More craft than this could overwhelm a slow one, if all pulled from it."""
-_HEARD_FOR_EACH_SILENT = 3  # Over one, it is on the larger side. Pushes hide a few silences.
+_HEARD_FOR_EACH_SILENT = 1.5
+"""Over one, it is on the larger side, though pushes hide a few silences. A third may be off."""
 _HUNT_BURST_TICKS = 14  # Doubling from 2 to 96 a tick, about 900 pings.
 
 
