@@ -193,8 +193,9 @@ async def load(running, plan, path):
         await enough.wait()
         trial.witness.mark("quiet", everyone)
         await trial.pause_inputs(everyone)
-        for reader in asyncio.all_tasks() - {asyncio.current_task()}:
-            reader.cancel()
+        for task in asyncio.all_tasks():
+            if task.get_coro().__qualname__.startswith("Readers."):
+                task.cancel()
         await trial.patiently(agree(), LAST_READS_S)
         click.echo("The fleet is no longer needed. Summing the saved rows.")
         trial.stop_inputs()
