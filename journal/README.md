@@ -278,6 +278,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 - [Every measured run](results.md)
 - [The baseline](baseline.md)
 - [On separate machines](separate-machines.md)
+- [A thousand craft, on several machines](a-thousand-craft.md), and [a crowd round a slow craft](a-crowd-round-a-slow-craft.md)
 - [Timings under faults, in releases 0.1.0 and 0.2.0](fault-timings.md)
 - [Accuracy on unseen seeds: every run](accuracy-results.md)
 - [Scores after the repairs to the model](scores-after-the-repairs.md)

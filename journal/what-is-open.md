@@ -28,7 +28,7 @@ These fall short of their targets:
 4. The slowest 1% of batches take about 3 s to show everywhere among patrols, where 0.8.0 took 1.8.
 5. The largest craft had 359 MB, for 220, which is untraced. [Smaller trials](what-a-read-costs.md#fewer-copies-of-the-cells) reach 223 to 243, with an open page or with large reads.
 6. On a fifth of a core a point's p99 is 386 to 451 ms, and the first read takes 6 to 14 s. 10,000 points take 1.1 s among 300 real patrols, and 2.7 among standing craft, for 0.5.
-7. Not run: day-old patrols, killed craft, an enforced 256 MB, reads on radios, the first release beside this one, and 1,000 craft.
+7. Not run: day-old patrols, killed craft, an enforced 256 MB, reads on radios, and the first release beside this one.
 
 ## Radios
 
