@@ -29,3 +29,19 @@ def test_lanes_among_unrelated_vessels_hold_about_their_own_rows():
         assert len(patterns) == 2
         shares.append(sum(its.measurements for its in patterns) / sum(map(len, lanes)))
     assert 0.9 < min(shares) <= max(shares) < 1.25, shares
+
+
+def test_slow_lanes_leave_out_the_part_of_a_crowd_that_has_no_course():
+    """A craft has too few pieces for such a crowd, so one takes slow vessels of many courses."""
+    shares = []
+    for rng in map(np.random.default_rng, range(189340, 189343)):
+        traffic = {"hours": (0, 1), "every_s": 10, "an_hour": 40, "length_m": 8000}
+        lanes = [
+            lane(rng, 20_000 + 20_000j + 500j * way, 4 * way, **traffic) for way in (1, 1j, -1, -1j)
+        ]
+        fleet = Fleet()
+        fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 800))))
+        patterns = fleet.map("all").patterns
+        assert len(patterns) == 4
+        shares.append(sum(its.measurements for its in patterns) / sum(map(len, lanes)))
+    assert 0.75 < min(shares) <= max(shares) < 1.25, shares
