@@ -34,7 +34,7 @@ from wakemap.lab.accuracy.shares import share_out
 from wakemap.lab.accuracy.voyages import Voyages
 from wakemap.lab.demo import demo_world
 from wakemap.lab.worlds import KINDS, make_world
-from wakemap.model.fuse import grouping, listing, pieces
+from wakemap.model.fuse import grouping, pieces
 from wakemap.model.fuse.census import Decoder
 from wakemap.model.publish import body as bodies
 from wakemap.model.settings import join as settings
@@ -155,9 +155,9 @@ def labels_of(census, changes):
     """Each component's pattern, or -1."""
     vars(settings).update(DEFAULTS | changes)
     found = pieces.of(census)
-    groups = grouping.Grouper().group(found)
-    listed, labels = listing.is_pattern(census, found, groups), np.full(len(census.records), -1)
-    labels[found.at] = (listed.cumsum() * listed - 1)[groups]
+    groups, listed = grouping.Grouper().listed(census, found)
+    labels = np.full(len(census.records), -1)
+    labels[found.at[listed]] = np.unique(groups[listed], return_inverse=True)[1]
     return labels
 
 

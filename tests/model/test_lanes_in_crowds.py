@@ -45,3 +45,14 @@ def test_slow_lanes_leave_out_the_part_of_a_crowd_that_has_no_course():
         assert len(patterns) == 4
         shares.append(sum(its.measurements for its in patterns) / sum(map(len, lanes)))
     assert 0.75 < min(shares) <= max(shares) < 1.25, shares
+
+
+def test_two_lanes_that_only_a_crowd_joins_are_two_patterns():
+    """In this world, the crowd is seated with two lanes of different courses."""
+    rng, ways = np.random.default_rng(189379), np.exp(2j * np.pi * np.arange(5) / 5)
+    traffic = {"hours": (0, 1), "every_s": 10, "an_hour": 30, "length_m": 8000}
+    lanes = [lane(rng, 20_000 + 20_000j + 1500j * way, 6 * way, **traffic) for way in ways]
+    fleet = Fleet()
+    fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 600))))
+    listed = sorted(its.measurements for its in fleet.map("all").patterns)
+    assert listed == pytest.approx(sorted(map(len, lanes)), rel=0.25)

@@ -49,6 +49,12 @@ class Pieces(NamedTuple):
     key: Ints  # (n,) tells it from the others, within this process
     content: Floats  # (n, k) all that a pair's odds depend on
 
+    def take(self, some: Ints) -> "Pieces":
+        columns = self._asdict()
+        flow, content = columns.pop("flow").take(some), columns.pop("content")[some]
+        taken = {name: column.take(some, -1) for name, column in columns.items()}
+        return Pieces(flow=flow, content=content, **taken)
+
 
 def of(census: Census) -> Pieces:
     records = census.records
