@@ -233,9 +233,13 @@ def test_tail_counts_once_though_feeders_are_killed_in_their_first_second(feed, 
 @pytest.mark.long
 def test_tail_is_refused_if_its_feeders_folder_is_an_old_copy(feed, craft, tmp_path, now):
     def follow(rows, *options):
-        (log := tmp_path / "log").write_bytes(lines(range(-300, rows * 20 - 300, 20), now))
-        with subprocess.Popen(f"cat {log}; sleep 5", shell=True, stdout=subprocess.PIPE) as tail:
-            return feed("-", craft, *options, stdin=tail.stdout).communicate(timeout=60)[1]
+        out, into = os.pipe()
+        with open(out, "rb") as reader, open(into, "wb", buffering=0) as tail:
+            tail.write(lines(range(-300, rows * 20 - 300, 20), now))
+            process = feed("-", craft, *options, stdin=reader)
+            until(lambda: not select.select([reader], [], [], 0)[0])
+            time.sleep(5)  # From when it has read them, however long it took to start.
+        return process.communicate(timeout=60)[1]
 
     follow(3)
     shutil.copytree(tmp_path / "wakemap", tmp_path / "copy")
