@@ -232,6 +232,7 @@ These pages have the rules, constants and methods that the manual leaves out. Un
 
 - [The model as a library](the-library.md)
 - [Reading real files](feed-reading.md)
+- [Files and the command line, beside their peers](interfaces-beside-peers.md)
 - [Reading what a drone has](what-a-drone-has.md)
 - [Feeding a file again without counting it twice](feed-ledger.md). Its marks at the craft gave way to [a later design](files-and-ledgers.md).
 - [The same bytes are the same rows](same-bytes.md)

@@ -19,6 +19,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [an-overdraft-for-a-new-piece](an-overdraft-for-a-new-piece.patch) | 4dc8c5e4 | [what-a-leap-holds](../what-a-leap-holds.md) |
 | [an-unwatched-pause](an-unwatched-pause.patch) | 90056d54 | [counts-that-stay-wrong](../counts-that-stay-wrong.md) |
 | [bare-pieces](bare-pieces.patch) | 80d6ab9e | [the-bytes-of-a-save](../the-bytes-of-a-save.md) |
+| [batches-of-2000-rows](batches-of-2000-rows.patch) | 33d21218 | [interfaces-beside-peers](../interfaces-beside-peers.md) |
 | [believe-every-clock](believe-every-clock.patch) | adbbe4b8 | [guessed-watches](../guessed-watches.md) |
 | [claims-of-pipes](claims-of-pipes.patch) | 26fb7fe4 | [receipts-of-pipes](../receipts-of-pipes.md) |
 | [clients-among-patrols](clients-among-patrols.patch) | 90056d54 | [checking-from-outside](../checking-from-outside.md) |
