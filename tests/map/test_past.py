@@ -189,6 +189,11 @@ def test_times_and_hours_are_those_of_the_fleets_zone(page, fleet):
     assert time.strftime("%a %H:%M", then) == "Wed 02:30"
 
 
+def test_a_station_is_not_marked_for_having_no_data(page, fleet):
+    visit(page, fleet)
+    expect(page.get_by_title("shore-000: a shore station")).to_have_class("fresh")
+
+
 def test_the_stations_events_outlast_a_reload(page, fleet):
     with station(fleet) as operator:
         (event,) = eventually(lambda: [e for e in operator.events() if e.get("place") == BAR], 120)

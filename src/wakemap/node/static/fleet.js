@@ -145,7 +145,7 @@ export class Fleet {
 
   #state(craft) {
     if (craft.reach !== "in") return craft.reach;
-    return craft.sensor === "quiet" || Math.abs(this.#ageS(craft)) < FRESH_S ? "fresh" : "old";
+    return craft.station || craft.sensor === "quiet" || Math.abs(this.#ageS(craft)) < FRESH_S ? "fresh" : "old";
   }
 
   #age(craft) {
@@ -154,7 +154,7 @@ export class Fleet {
   }
 
   #describe(craft) {
-    const data = this.#ageS(craft) === Infinity ? "no data yet" : `data ${this.#age(craft)}`;
+    const data = craft.station ? "a shore station" : this.#ageS(craft) === Infinity ? "no data yet" : `data ${this.#age(craft)}`;
     return `${craft.name}: ${craft.reach === "in" ? "" : `${REACH[craft.reach]}, `}${[data, SENSOR[craft.sensor], ...troubles(craft)].filter(Boolean).join(", ")}`;
   }
 
