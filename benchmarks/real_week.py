@@ -1,6 +1,6 @@
 """The present on the New York week, through real craft: after a load, a weekend, and going live.
 
-python benchmarks/real_week.py ../shared/ais/new_york_2020-12-01_to_07.csv.gz
+python benchmarks/real_week.py new_york_2020-12-01_to_07.csv.gz
 """
 
 import time

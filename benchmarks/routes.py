@@ -1,6 +1,6 @@
 """Whether the New York week gives the same routes from load to load, and the right ones.
 
-    python benchmarks/routes.py ../shared/ais/new_york_2020-12-01_to_07.csv.gz [--fleet]
+    python benchmarks/routes.py new_york_2020-12-01_to_07.csv.gz [--fleet]
 
 A row's pattern is that of its likeliest candidate. The seven waterways are model-labelled: boxes,
 courses and speeds that were drawn from a plot of the week.

@@ -1,6 +1,6 @@
 """A fleet that is set up by the manual takes a week of AIS through kills and a restore.
 
-    python benchmarks/deployed/week.py ../shared/ais/new_york_2020-12-01_to_07.csv.gz
+    python benchmarks/deployed/week.py new_york_2020-12-01_to_07.csv.gz
 
 The commands are read out of the pages in docs/, so a wrong one there fails here. It exits 1 unless,
 after each stage, every craft counts exactly the file's rows and gives the same answers.

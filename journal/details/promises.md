@@ -133,5 +133,5 @@ its version vector; a place that no reply named may hold only a batch still in d
 | `replication/spread/` for radios | Each scenario of `python benchmarks/air_model.py`; `steady` also with `--loss 0.15`, `--motion patrol` and `--kbit 300` |
 | The same for direct links | `python benchmarks/radio_model.py` with `--rtt 0.006`, `--kbit 100`, `--loss 0.02` and `0.15`, and `--fault split` |
 | `model` | `wakemap score`, on seeds that you did not tune on. For the learner, also with `--restart 90`, and `python benchmarks/fold_cost.py fields12` |
-| `docs/deployment.md`, `deploy/` or the dependencies | As root, `python benchmarks/deployed/week.py ../shared/ais/new_york_2020-12-01_to_07.csv.gz`. It runs the guide's own commands, and feeds that fleet through kills and a restore |
+| `docs/deployment.md`, `deploy/` or the dependencies | As root, `python benchmarks/deployed/week.py new_york_2020-12-01_to_07.csv.gz`. It runs the guide's own commands, and feeds that fleet through kills and a restore |
 | A stored or sent format | Raise its version. Data stored by a release must open in every later one: `tests/released` holds a fleet of each, made by its `record.py` |
