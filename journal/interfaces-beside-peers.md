@@ -1,6 +1,6 @@
 # Files and the command line, beside their peers
 
-**Most targets are missed.** Only `--help` meets its own. Reading is about twice as fast as it was, and still misses. Grids and gates are slower than in 0.8.0, and the rest is as it was.
+**Most targets are missed.** Only `--help` meets its own, and a zone on ten weeks. Reading is about twice as fast as it was, and still misses. Grids and gates are slower than in 0.8.0, and the rest is as it was.
 
 ## The problem
 
@@ -26,6 +26,8 @@ python benchmarks/interfaces.py --peers PEERS/bin/python --venv OLD --venv .venv
 | A zone; DuckDB | 0.025, 0.041, 0.040 | 19 | 0.036, 0.033, 0.041 | **18** | 6 |
 
 Bold ratios miss. The target for reading was set on 8 million rows, where DuckDB's start counts for less, so expect about 10 there. The export was not changed, and its target was set on New York's busier map, where it was not timed again.
+
+Ten weeks ran once, and only on today's code. `feed` took 276 s, for a ratio of **179** against a target of 80, and 455 MB, which is **3.1** times a week's against a target of 1.5. The ratios were **32** for a grid, **8.8** for a gate, 4.6 for a zone and **7.1** for the export.
 
 **A density grid and a gate take over twice as long as in 0.8.0.** They did so before any change on this page. Exposure and margins were rewritten in between, but the cause was not isolated.
 
