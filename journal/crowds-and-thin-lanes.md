@@ -69,3 +69,30 @@ Listing now judges each piece. In a group that its lanes alone would list, a pie
 | 352 recorded worlds of thin lanes: patterns | 2,846 | 2,841. Of 154 pieces that left, 11 lay on a true lane |
 | 76 recorded maps of the simulated kinds: patterns | 681 | 681, and 11 pieces left |
 | New York on 12 craft: held-out nats | -4.504 | -4.501, and 1% of the rows go to `other` |
+
+### That mended four of the trial's six worlds
+
+A second reader ran the trial's worlds again. Four lanes among 800 still read 50 vessels for 9, and two among 600 read 55 for 28. There were two more causes.
+
+**A crowd's widest piece has no course.** It held 21,673 rows beside a lane's 4,864, and covered half of the water and courses. Such a piece gives no evidence, so it never had two nats against it. It now leaves by its density alone.
+Dropping every piece without a course took 213 pieces and up to 11% of the rows from New York's patterns. The rule of density takes 8 pieces from 33 loads, and none from the recorded kinds or thin lanes.
+
+**A crowd can be all that joins two lanes.** In 2 of 24 fresh worlds, lanes 108 and 159 degrees apart stayed one pattern after it left, with their mean course. So where the crowd had most of a group's vessels, the rest is grouped again without it.
+That never happened in 76 recorded maps of the simulated kinds or in 33 loads of New York, which therefore pay one more sum. In one craft's crowd, grouping and listing take 7 ms for 4.
+
+Each draw has 24 worlds of two to four lanes among 200 to 1,200 unrelated vessels, and the first also has the trial's two.
+
+| Seeds from | Rule | Lanes | Listed | Their margin holds | Within 5 degrees |
+|---|---|---|---|---|---|
+| 189300 | Pieces with a course leave | 78 | 70 | 52 | 55 |
+| | Those without one too | 78 | 72 | 71 | 71 |
+| 189400 | Pieces with a course leave | 72 | 58 | 52 | 53 |
+| | Those without one too | 72 | 59 | 59 | 59 |
+| Both | The rest is grouped again | 150 | 135 | 135 | 135 |
+| 189500, drawn afterwards | Pieces with a course leave | 72 | 62 | 53 | 55 |
+| | **The final rule** | 72 | 65 | 65 | 65 |
+
+Three real craft listed four lanes of 40 among 800 (seed 189450) within 3% of their rows and 3 degrees of their courses.
+
+**Thin lanes in dense crowds are still lost.** All but one of the 22 that are missing had 20 vessels, among 400 or more. Those that we traced had no narrow piece, since their craft had seated them with the crowd's, and no listing can part them again.
+In seed 189311 a piece of the crowd's slowest vessels has almost no rivals at its speed, and is listed as a pattern of its own.

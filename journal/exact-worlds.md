@@ -1,6 +1,6 @@
 # How many worlds are exact
 
-**The aim** is that 80 of 87 fresh worlds list exactly their true patterns. The last score was 77. The present code scores **81**, but that is no gain over 0.8.0: the count moves by about three with the seeds, and the true rate is near 80 for both.
+**The aim** is that 80 of 87 fresh worlds list exactly their true patterns. The score before this work was 77. The last draw scores **83**, but that is no gain over 0.8.0: the count moves by about three with the seeds, and the true rate is near 80 for both.
 
 ## Why worlds are wrong
 
@@ -80,3 +80,30 @@ The same four worlds are wrong in both: three have lanes that are joined, and on
 
 One split of New York's week (seed 188400) was learned by twelve craft with no network. It gave 37 patterns for 0.8.0's 31, and the vessels that were held out had a log density of -4.504 nats for -4.506.
 Ten fresh crops (seed 188200) listed 86 to 100% of their moving rows on 1, 3 and 12 real craft.
+
+## Scored again for the release
+
+[Crowds then left the lanes that they were seated with](crowds-and-thin-lanes.md#a-lane-took-in-the-crowd-around-it), and a thin lane stayed active after a busy spell. A reader who had written none of the model checked those changes, mended two more faults of crowds, and scored the result.
+Nothing was tuned on these seeds. The code lacked only the last savings of time, which change no result.
+
+| Trial | Seeds | Result |
+|---|---|---|
+| Every kind | 188000 to 188002 | 83 of 87 are exact, and the RMSE is 0.129 m/s. The same four are wrong, and no world's RMSE moved by 1%. |
+| Counts | 189000 to 189199 | Of 12,967 answers, 0.4% are wrong, and 99.6% of margins hold. |
+| Ten crops of New York | 189201 | The 30 loads list 98% of their moving rows on average, and 85% at the least. |
+
+**One harbour's `at` is wrong, as it was in 0.8.0.** In seed 189036, one patrol hears AIS every 180 s. Twelve of its zones and gates read 3.5 to 6 times the truth, outside their margins, and the same in both releases to three digits. It is not traced.
+
+### Margins beside 0.8.0
+
+The aim is that sensors which state their watch have margins no wider than in 0.8.0. An earlier draw of 26 harbours had the present at 1.09 of the truth, for 1.07.
+Both releases' sweeps draw the same traffic and batches from a seed. So each answered the 38 fresh harbours whose sensors all state a watch, and the 1,509 zones and gates were paired by their truths. 0.8.0 has no margins for points or patterns.
+
+| Asked for | Answers | Median width; 0.8.0's | Mean width; 0.8.0's | Ratio of a pair, at 5, 50 and 95% |
+|---|---|---|---|---|
+| All time | 461 | 0.437; 0.439 | **0.622;** 0.609 | 0.97, 1.00, 1.06 |
+| The present | 119 | 1.041; 1.040 | 1.062; 1.066 | 0.96, 1.00, 1.01 |
+| `at` | 929 | 1.419; 1.419 | 1.544; 1.560 | 0.97, 1.00, 1.03 |
+
+So the aim holds for the usual margin, though not for each one. Without seed 189017, the mean for all time is 0.602, for 0.603.
+There one craft has a patrol's AIS and a radar at other hours. 0.8.0 read up to 1.9 times the truth, and held it in 6 of 18 margins. The count is now right, and the reading `mixed_sensors` keeps the margin's top where it was, so the margin is about 1.6 times as wide and holds in all 18.
