@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from open_bugs import known
 from passages import HOUR_S, START_T, Fleet, cut, in_order, lane
 
 pytestmark = pytest.mark.long
@@ -56,3 +57,15 @@ def test_two_lanes_that_only_a_crowd_joins_are_two_patterns():
     fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 600))))
     listed = sorted(its.measurements for its in fleet.map("all").patterns)
     assert listed == pytest.approx(sorted(map(len, lanes)), rel=0.25)
+
+
+@known("a craft has too few pieces for a dense crowd, and gives a thin lane in it none")
+def test_thin_lanes_are_listed_in_a_crowd_sixty_times_their_size():
+    listed = []
+    for rng in map(np.random.default_rng, range(189400, 189403)):
+        traffic = {"hours": (0, 1), "every_s": 10, "an_hour": 20, "length_m": 8000}
+        lanes = [lane(rng, 20_000 + 20_000j + 500j * way, 5 * way, **traffic) for way in (1, -1)]
+        fleet = Fleet()
+        fleet.fold("craft", *cut(in_order(*lanes, *crowd(rng, 1200))))
+        listed.append(len(fleet.map("all").patterns))
+    assert listed == [2, 2, 2]
