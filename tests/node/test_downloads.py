@@ -100,6 +100,15 @@ def test_a_download_ends_only_when_its_caller_stops_taking_parts():
     assert taken == [0.2] * 8 + [60]
 
 
+class SteppedLoop(asyncio.SelectorEventLoop):
+    """Its clock stands still until a test moves it."""
+
+    now = 0.0
+
+    def time(self):
+        return self.now
+
+
 def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not():
     held, x = (
         Points(Views(), downloads.Downloads(most_bytes=1_000_000, fair_s=20.0)),
@@ -110,18 +119,25 @@ def test_callers_that_trickle_give_way_and_one_that_keeps_pace_does_not():
         async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):
             for _ in range(at_once):
                 parts.popleft()
+            solved.put_nowait(None)
             await asyncio.sleep(60)
 
     async def scenario():
-        callers = [asyncio.create_task(take(at_once)) for at_once in (30, 1, 0)]
-        await asyncio.sleep(0.6)
+        callers = []
+        for at_once in 30, 1, 0:
+            callers.append(asyncio.create_task(take(at_once)))
+            await solved.get()
+        asyncio.get_running_loop().now += 0.6
         async with held.solved(Views(), MapQuery(), x, x, 100) as (_, parts):
             assert len(parts) == 100
-        await asyncio.sleep(0.05)
+        for _ in range(10):
+            await asyncio.sleep(0)
         assert not callers[0].done()
         assert isinstance(callers[2].exception(), TimeoutError)
 
-    uvloop.run(scenario())
+    solved = asyncio.Queue()
+    with asyncio.Runner(loop_factory=SteppedLoop) as runner:
+        runner.run(scenario())
 
 
 @pytest.mark.parametrize("is_slow", [True, False])
