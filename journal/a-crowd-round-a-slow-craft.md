@@ -49,6 +49,15 @@ The second change was not run on real craft without the first. We also simulated
 
 The first three columns ran with three quarters, under which their larger sides also left the search to the smaller.
 
+## A craft that the smaller side does not know
+
+[An independent reader](reports/third-reading-of-tests.md#the-rule-for-large-fleets) found a partition that this rule never healed. A craft is added on the larger side, and becomes the only link. The smaller side's roster lacks it, so nobody there seeks it.
+A craft in a crowd therefore still pulls from a silent stranger whose card does not list it. That case now agrees in 9 s, as it did before the rule.
+
+We simulated 130 craft, added ten, and kept one from catching up. With an empty disk and its first roster, 5 pulled from it. If it had been off while the ten were added, 15 did, among them all ten.
+The smaller side could instead ping whoever it does not know. That would spare it those ten, but would also change small fleets, and was not built.
+
 ## What is left
 
 While two fifths or more of a large fleet are off or cut off, the others still crowd round a slow craft. So do the craft of a fleet of about 100 or fewer, at a hundredth of the load.
+So do all that were added while the slow craft was off, until it has the new roster and they have its card.

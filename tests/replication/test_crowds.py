@@ -1,5 +1,6 @@
 """A large fleet does not crowd round a slow craft, and still finds a lone link."""
 
+from dataclasses import replace
 from itertools import permutations
 from unittest.mock import Mock
 
@@ -53,6 +54,24 @@ def test_the_smaller_side_finds_the_only_link_to_the_larger(few):
     ends = {small[-1], large[-1]}
     across = ((a, b) for a, b in permutations(fleet.hosts, 2) if (a.me < few) != (b.me < few))
     fleet.cut(way for way in across if {*way} != ends)
+    fleet.settle()
+
+
+@pytest.mark.long
+def test_a_craft_that_the_smaller_side_has_never_heard_of_may_be_the_only_link():
+    fleet = formed(130, 240900)
+    small = fleet.hosts[:8]
+    fleet.clock.run(8)  # Until all have every address.
+    fleet.partition(small)
+    added = fleet.add()
+    fleet.partition(small)
+    added.settings = replace(added.settings, seeds=[fleet.hosts[8].address])
+    added.crash()
+    added.boot()
+    fleet.clock.run(12)
+    fleet.save(small[0], fleet.hosts[8])
+    across = ((a, b) for a, b in permutations(fleet.hosts, 2) if (a in small) != (b in small))
+    fleet.cut(way for way in across if {*way} != {small[-1], added})
     fleet.settle()
 
 

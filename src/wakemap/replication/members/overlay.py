@@ -179,10 +179,10 @@ class Overlay(Part):
         quiet = set(members.silent(_QUIET_AFTER_S))
         heard = len(members.everyone) - len(quiet)
         is_in_a_crowd = heard > max(_CROWD, _HEARD_FOR_EACH_SILENT * len(quiet))
-        strangers = () if is_in_a_crowd else (c for c in self._up() if c in quiet)
-        self._up_but_silent = {
-            c: self._up_but_silent.get(c, now) for c in strangers if c not in self.links
-        }
+        strangers = (c for c in self._up() if c in quiet and c not in self.links)
+        if is_in_a_crowd:  # One whose roster lacks this craft would never seek it.
+            strangers = (c for c in strangers if not members.is_listed_by(c))
+        self._up_but_silent = {c: self._up_but_silent.get(c, now) for c in strangers}
         patience_s = _SILENT_THOUGH_UP_S * peers.patience
         for craft in self._up_but_silent:
             peers.watch(craft)
