@@ -32,6 +32,6 @@ The steps that need systemd, a radio or a container were not run, and nor was th
 | The example of `history.md` lacked an import, and `examples/hall.py` needs pandas, which no extra for users brings. | The pages have both. |
 | One of 2,151 links was broken. | Mended. |
 | The README sends a reader without a file to the guide's, which lies far from New York. `feed` refuses it, and names the centre that would fit. | Reported. |
-| `scripts/fit_questions.py` and three files of `tests/readers/` read a folder `shared/` beside the clone. | Left. |
+| `scripts/fit_questions.py` and three files of `tests/readers/` read a folder `shared/` beside the clone. Without it, 97 tests of the readers are skipped. One other skipped test needs `WAKEMAP_STARVED`, and the rest are `long`. | Left. |
 
 A search for repeated code in all that was added since 33d21218 found five pairs, each alike only in its shape.
