@@ -127,6 +127,31 @@ A fuser and its map keep 54 MB, and the next map takes up to 30 more while it is
 The allocator is not the cause: trimming the heap after each fuse gave 121, and mapping every array over 512 kB gave 118, each for a sixth more time. No single array has over 5 MB.
 Pausing the fuse while a page is drawn would save about 15 MB, and sharing the copies of the cells about 10. Neither was built then. [Later changes](what-a-read-costs.md#an-open-pages-memory) brought that page to 243 MB at most.
 
+## Grouping in an old fleet
+
+[Among 1,000 real craft](a-thousand-craft.md#reads-and-saves), grouping took more of a fuse as the fleet aged. We guessed that some step grew faster than the fleet's links, and that it lay in `_mended`. It did not.
+
+We made the bodies of that world offline, with a row of each vessel every ten seconds and a batch every minute. No craft booted or adopted an id. A fiftieth of the bodies changed between fuses.
+The times are of `Grouper.group` alone, in ms of processor time on a full machine. The versions took turns at each of ten warm fuses, and that was done three times.
+
+| Age | Pieces | Links | Trials of seams | Before | With fewer crossings | And with fewer copies | Peak of grouping, MB |
+|---|---|---|---|---|---|---|---|
+| 8 minutes | 12,400 | 276,000 | 0 | 206, 230, 233 | 200, 225, 231 | 178, 198, 197 | 72, then 72 |
+| 30 minutes | 14,200 | 219,000 | 1 | 315, 244, 264 | 251, 193, 206 | 233, 174, 205 | 67, then 57 |
+| An hour | 14,500 | 176,000 | 3 | 236, 257, 207 | 193, 212, 172 | 187, 217, 167 | 52, then 46 |
+
+- **Fewer crossings.** A field that had seated one scrap had the track of all its established pieces shared out, in the search for crossings. Only the pieces beside the scrap need that. This change was measured, and is not in the code.
+- **Fewer copies.** Links are sifted before they are joined, and a seam's push is summed only if its pull is enough. That gains a seventh in the young fleet, and nothing that we could measure in the old one.
+
+Groups, ids, answers at about 100 points and the scores of trials were the same to the last bit. We compared 40 warm fuses of that world, 30 of patrols and 54 of New York, and every fifth also cold.
+So were the groups and ids of 841 smaller fleets, of which 104 had crossings.
+
+**This does not mend the reads of 1,000 craft.** Grouping is about a third of a prepared fuse here, so both changes gain it about a twentieth, and it still takes 0.6 to 0.8 s.
+`_mended` grows because an old map uses all three trials, and each walks every link three times, for about 20 ms. The first linkage also starts from single pieces, whatever has changed.
+
+A trial could sum again only the links of the groups that it changes, and keep the other sums. That would save under a tenth of a fuse, and was not built.
+Starting from the last map's groups would save most of grouping, but the map would then depend on the order in which bodies came, and craft would disagree.
+
 ## Weighed, and not built
 
 | Design | What it would gain | Why not |

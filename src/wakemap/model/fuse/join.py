@@ -50,6 +50,10 @@ class Links(NamedTuple):
     def where(self, kept: NDArray[np.bool_]) -> "Links":
         return Links._make(each.compress(kept, -1) for each in self)
 
+    def between(self, groups: Ints) -> "Links":
+        """Those from one group to another."""
+        return self.where(groups[self.ends[0]] != groups[self.ends[1]])
+
 
 class Pairs(NamedTuple):
     """What is known of m pairs of pieces, whatever their groups."""
@@ -165,9 +169,10 @@ def links(pieces: Pieces, pairs: Pairs) -> Links:
 
 def _bridges(pieces: Pieces, ends: Ints, odds: Floats) -> NDArray[np.bool_]:
     """A few rows may join a much larger piece, but not two: these are the links beyond the best."""
-    rows, found = pieces.rows[ends], np.zeros(len(odds), bool)
-    few = (rows < settings.FEW_ROWS) & (settings.MUCH_LARGER * rows < rows[::-1]) & (odds > 0)
-    side, link = few.nonzero()
+    liked, found = np.flatnonzero(odds > 0), np.zeros(len(odds), bool)
+    rows = pieces.rows[ends.take(liked, 1)]
+    side, link = np.nonzero((rows < settings.FEW_ROWS) & (settings.MUCH_LARGER * rows < rows[::-1]))
+    link = liked[link]
     order = np.lexsort((-odds[link], ends[side, link]))
     found[link[order][1:]] = np.diff(ends[side, link][order]) == 0
     return found
