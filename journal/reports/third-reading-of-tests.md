@@ -1,6 +1,6 @@
 # A third reading of the tests, and a trial of three designs
 
-An independent model, which wrote none of it, read every change from 33d21218 to a17058bd to an existing test, to the lab and to the adapted bug scripts. It then tried three designs that nobody else had tried.
+An independent model, which wrote none of it, read every change between 33d21218 and fa4ea2d2 to an existing test, to the lab and to the adapted bug scripts. It then tried three designs that nobody else had tried.
 **No test was eased to hide a fault, and no trial lost or doubled a row. One new rule left a partition unhealed, which [is now fixed](#the-rule-for-large-fleets).**
 
 ## Tests
@@ -17,6 +17,7 @@ The paths are under `tests/`. No limit, seed or workload changed, unless the tab
 | `map/test_hours.py` | Yes, but for the order of two rows. It still wants exactly those routes dormant. |
 | `map/test_sensors.py` | Yes. It waits until the page has an age to show before it cuts the page off. |
 | `feeder/test_pipes.py` | Yes. The pipe's five seconds now begin when the feeder has read it, and not before the feeder starts. The assertions are the same. |
+| `node/test_downloads.py` | Yes. Its 0.6 s now pass on a stepped clock of asyncio, and not on the real one of uvloop, with the same assertions. It failed for each of three faults that were put into the source. |
 | `node/test_floods.py` | Yes. A constructor has one more argument. |
 | `node/test_health.py` | Yes. One assertion became a loop, and a test is added. |
 | `node/test_openapi.py` | Yes. `/v1/events` is left out of the calls that must succeed at a craft. It must give 400 there, and 200 and 503 at a station. |
@@ -24,6 +25,7 @@ The paths are under `tests/`. No limit, seed or workload changed, unless the tab
 | `test_extras.py` | Yes. `--help` no longer imports the commands, so the test loads each itself. |
 | `test_imports.py` | Yes. Three new modules have their layers, and no old one moved. |
 | `history/test_relay.py`, `model/test_fuse_work.py`, `readers/test_other_forms.py`, `readers/test_partial_faults.py` | They only gain tests. |
+| `map/test_past.py`, `model/test_lanes_in_crowds.py`, `replication/test_crowds.py` | They are new since 33d21218, and later only gained cases, two of them expected failures with known issues. |
 | `node/test_open_radio_waits.py`, `replication/test_open_bugs.py` | They gain three expected failures, each with a known issue. |
 
 ## The lab
