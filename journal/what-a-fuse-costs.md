@@ -140,7 +140,7 @@ The times are of `Grouper.group` alone, in ms of processor time on a full machin
 | 30 minutes | 14,200 | 219,000 | 1 | 315, 244, 264 | 251, 193, 206 | 233, 174, 205 | 67, then 57 |
 | An hour | 14,500 | 176,000 | 3 | 236, 257, 207 | 193, 212, 172 | 187, 217, 167 | 52, then 46 |
 
-- **Fewer crossings.** A field that had seated one scrap had the track of all its established pieces shared out, in the search for crossings. Only the pieces beside the scrap need that. This change was measured, and is not in the code.
+- **Fewer crossings.** A field that had seated one scrap had the track of all its established pieces shared out, in the search for crossings. Now only the pieces beside the scrap do.
 - **Fewer copies.** Links are sifted before they are joined, and a seam's push is summed only if its pull is enough. That gains a seventh in the young fleet, and nothing that we could measure in the old one.
 
 Groups, ids, answers at about 100 points and the scores of trials were the same to the last bit. We compared 40 warm fuses of that world, 30 of patrols and 54 of New York, and every fifth also cold.
@@ -168,3 +168,4 @@ We guessed that the discs were most of a fuse, and that a kernel would make it f
 ## How it is guarded
 
 `tests/model/test_fuse_work.py` counts the stays that a fuse and a point try, the cores that are fitted again, and the streams that lay out their hours again. It also holds answers after other reads and maps against a new fuser's, to the last bit.
+`tests/model/test_grouping.py` counts the pairs whose track is shared out for one odd piece, in a short lane and in a long one.

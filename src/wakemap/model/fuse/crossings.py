@@ -22,6 +22,11 @@ def among(pieces: Pieces, pairs: Pairs, linked: Ints, seated: Ints) -> tuple[Int
     is_lane &= harbour | is_guest
     first, second = pairs.ends
     at = np.flatnonzero(is_lane[first] & is_lane[second] & (pairs.apart < settings.OVERLAP))
+    first, second, brought = first[at], second[at], np.zeros(len(track_m), bool)
+    # Only pieces that seating has brought together need their shares. In an old field few are.
+    newly = (seated[first] == seated[second]) & (linked[first] != linked[second])
+    brought[first[newly]] = brought[second[newly]] = True
+    at = at[brought[first] | brought[second]]
     a, b = pairs.ends[:, at].ravel(), pairs.ends[::-1, at].ravel()
     cosine = (flow.heading[:, a] * flow.heading[:, b]).sum(axis=0)
     met = np.tile(1 - pairs.apart[at] / settings.OVERLAP, 2) * (cosine > -settings.ACROSS)
