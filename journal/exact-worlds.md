@@ -92,7 +92,7 @@ Nothing was tuned on these seeds. The code lacked only the last savings of time,
 | Counts | 189000 to 189199 | Of 12,967 answers, 0.4% are wrong, and 99.6% of margins hold. |
 | Ten crops of New York | 189201 | The 30 loads list 98% of their moving rows on average, and 85% at the least. |
 
-**One harbour's `at` is wrong, as it was in 0.8.0.** In seed 189036, one patrol hears AIS every 180 s. Twelve of its zones and gates read 3.5 to 6 times the truth, outside their margins, and the same in both releases to three digits. It is not traced.
+**One harbour's `at` is wrong, as it was in 0.8.0.** In seed 189036, one patrol hears AIS every 180 s. Twelve of its zones and gates read 3.5 to 6 times the truth, outside their margins, and the same in both releases to three digits. It has since been [traced and mended](bugs/a-patrols-hours-did-not-add-up.md).
 
 ### Margins beside 0.8.0
 

@@ -475,6 +475,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Moored vessels made a nearby ferry's gate read 21 for 6](moored-vessels-multiply-a-lane.md)
 - [Names moved to other lanes after a restore](names-move-to-other-lanes-after-restore.md)
 - [A sector that was narrowed inflated the long run](narrowed-sector-inflates-vessels.md)
+- [A patrol's hours did not add up](a-patrols-hours-did-not-add-up.md)
 - [A lane that opened while craft took turns read up to a fifth low](new-lane-during-turns-reads-low.md)
 - [A slowed lane read 3 to 4% too slow once its craft began new streams](new-streams-overstate-a-change-of-speed.md)
 - [A log with a night off counted twice](night-off-counts-twice.md)

@@ -20,6 +20,7 @@ from wakemap.model.publish.stays import Table
 from wakemap.model.settings import present as settings
 
 _LEAST_WATCH_S = 60
+_ROUNDING, _RAKINGS = 0.1, 4
 
 
 class Timetables:
@@ -99,6 +100,21 @@ class Timetables:
             weeks[own] = hours.raked(hours.raked(weeks[own], slots[own]), slots[own])
         return np.asarray(hours.shares(weeks) * table["seconds"][:, None])
 
+    def fitted_s(self) -> Floats:
+        """(stays, HOURS). A stay's timetable has only the margins of its week. So where stays do
+        not overlap, those with gaps are raked until all add up to the stream's own hours."""
+        table, week_s = self._stays, self.week[:, 0]
+        found = self.watched_s(np.arange(len(table)))
+        broken = table["seconds"] < settings.UNBROKEN * (table["end"] - table["start"])
+        if broken.any() and abs(found.sum() - week_s.sum()) < _ROUNDING * week_s.sum():
+            week_s = hours.shares(week_s) * found.sum()
+            left_s = np.maximum(week_s - found[~broken].sum(axis=0), _ROUNDING * week_s)
+            own, seconds = found[broken], table["seconds"][broken, None]
+            for _ in range(_RAKINGS):
+                own = hours.shares(own * (left_s + 1) / (own.sum(axis=0) + 1)) * seconds
+            found[broken] = own
+        return found
+
     @property
     def of_stays(self) -> Floats:
         """(stays, SLOTS): the shares of those that need a timetable, and else zeros."""
@@ -109,7 +125,7 @@ class Timetables:
     @cached_property
     def daily_s(self) -> Floats:
         """(stays, DAY): the same of all, by the hour of the day."""
-        return self.watched_s(np.arange(len(self._stays))) @ IN_SLOTS[:, :DAY]
+        return self.fitted_s() @ IN_SLOTS[:, :DAY]
 
 
 class Week(msgspec.Struct):
