@@ -118,3 +118,36 @@ Two cautions apply. Seed 187001 gave 45.1 above, so worlds seem to differ about 
 And 0.8.0 takes 47 here, far below its 82 to 85 in a three-hour-old fleet over a shorter window. Setting those beside 35.5 would overstate the gain.
 
 At each run's end, 38 to 63 of about 56,900 batches were still `pending` in 0.8.0, and 30 to 52 now. They are probably those of craft that had landed. The check allows such a batch to count or not.
+
+## Cases that were last measured before 0.9.0
+
+Load, airtime and delay are as [the manual](../docs/benchmarks.md#radios) defines them. Real fleets were three hours old, and simulated ones a day.
+These figures are of 0.8.0, or of 0.7.0 where they have a dagger (†), beside the targets of that time.
+
+| Case | Figure | Target | Real craft | Simulated |
+|---|---|---|---|---|
+| Craft that stand still | Load, kbit/s | 60 | 47–49 | 51 |
+| | Airtime | 2.8% | 1.6–1.9% | 1.8–2.0% |
+| | Delay, s | 10 | **23–26**, if a power cut follows at once; 8.9† without | 8.7–9.0 |
+| | Agreement after ten minutes apart, s | 30 | 29† | 24–29 |
+| | Agreement after a power cut, s | 30 | 20–27 | 23–26 |
+| | Agreement after a quarter return at once, s | 30 | not measured | **38** |
+| Patrols with `--duty 2.8` | Delay, s | 10 | **10.3** | 9.7–**10.7** |
+| | Caught up after taking off, s | 30 | **up to 122**†, with no airtime in hand | 7–21 |
+| | Agreement after a power cut; after ten minutes apart, s | 30 | not measured | 24–28; **38** in an earlier run |
+| A new fleet, in its first minutes (measured standing) | Load, kbit/s | No jam | 97† | 87 |
+| | Airtime of the first hour | 2.8% | not measured; **3.3%**† at first | not measured; **3.1%** at first |
+| | Delay, s | 25 | 15.6†, after the first 30 s | 20–23 |
+| | The right patterns, s | 300 | not measured | not measured; all craft are on the map by 240 |
+| 2,000 kbit/s, with `--radio-kbit` (real craft patrol, simulated ones stand) | Load, kbit/s | 85 | **94**† | **86–91** |
+| | Airtime | | 1.0%† | 0.7% |
+| | Delay, s | 3 | **3.5**† | 2.9–**3.2** |
+| | A new fleet's agreement after a partition, s | 30 | not measured | 20–23 |
+| Patrols on 1,000 kbit/s | Airtime; delay, s | | not measured | 4.7%; 3.9 |
+| A new fleet on 1,000 kbit/s | Agreement after a partition, s | 30 | not measured | **33** |
+| 36 boats on 64 kbit/s and 20 km (real craft move, simulated ones stand) | Delay, s | 30 | 11–18† | 18–28 |
+| | Airtime | | not measured | 8% |
+| | Agreement when new boats meet, s | 30 | **38–62**† | not measured |
+| 1,000 along a strait, on 1,000 kbit/s (the seed that it was tuned on) | Load, kbit/s | 100 | not measured | 97 |
+| | Delay, s | 15 | not measured | 14.0 |
+| | Agreement after a partition, s | 30 | not measured | **42** |

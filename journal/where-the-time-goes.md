@@ -157,3 +157,38 @@ They ran in turn with 0.8.0, three times each. Every count was exact. Times are 
 | The busiest craft sends, kbit/s | 26, 33, 32 | **42, 42, 42** |
 
 The old code's sensors ran half a minute late, so it carried less. [At equal load both send the same](an-unread-craft.md). Each commit ran under its own harness, and the new one does its sums after the run, which spares it under a millisecond a query, by estimate.
+
+## Forty operators, three times
+
+The commits ran in turn on 32 idle cores. Times are in milliseconds, in the order of the runs.
+
+`wakemap bench --craft 300 --world patrol --age 3 --operators 40 --seconds 65 --warm-up 30 --no-maps --seed 188910`
+
+| Warm, unless said | 90056d54 | ae488a46 | ae488a46, `--kill 0.1` |
+|---|---|---|---|
+| Waiting for the host, s | 8; 81; 3 | 17; 9; 14 (with the next column) | |
+| Queries dropped, of 7,000 | 6,998; 7,000; 6,999 | 0; 0; 0 | 0; 0; 0 |
+| Queries dropped in the first 30 s, of 6,000 | 6,000; 6,000; 5,999 | 0; **58; 148** | **62; 4;** 0 |
+| A point, p50 | Never | 12.2; 12.8; 12.3 | 12.6; 12.0; 12.1 |
+| A point, p99 | Never | 42.8; 40.7; 41.9 | 41.2; 42.3; 43.9 |
+| A list, p50 | Never | 6.0; 6.2; 5.9 | 6.1; 5.9; 5.9 |
+| A list, p99 | Never | 25.0; 29.2; 26.1 | 27.1; 28.6; 27.2 |
+| A point in the first 30 s, p50 | Never | 17.4; 20.7; 25.8 | 22.5; 18.9; 16.7 |
+| A point in the first 30 s, p99 | Never | 8,671; 11,351; never | 11,697; 9,211; 8,040 |
+| A point in the 10 s after the kill, p99 | | | 38.5; 41.8; 41.3 |
+| A save, p50 | 16,443; 25,220; 13,828 | 40.6; 42.7; 41.2 | 41.7; 39.4; 40.6 |
+| A save, p99 | 30,474; 38,691; 22,217 | 89.7; 96.7; 87.8 | 87.8; 87.2; 90.3 |
+| 10,000 points (4 asked), p50 | Never | 1,594; 1,701; 1,612 | 1,691; 1,484; 1,755 |
+| 10,000 points, p99 | Never | 3,622; 3,785; 3,456 | 3,576; 3,129; 3,037 |
+| Freshness, p50 | 17,154; 24,836; 14,842 | 1,161; 1,158; 1,154 | 1,153; 1,147; 1,152 |
+| Freshness, p99 | 31,331; 39,446; 23,017 (14; 5; 0 of 2,225 missed) | 2,944; 3,137; 3,026 | 3,162; 2,994; 2,958 |
+| Freshness as read, p50 | | 1,656; 1,667; 1,674 | 1,657; 1,647; 1,657 |
+| Freshness as read, p99 | | 2,805; 2,993; 2,887 | 2,861; 2,721; 2,816 |
+| Cores | 28.5; 27.6; 28.4 | 20.4; 21.0; 20.5 | 19.9; 19.2; 19.5 |
+| The largest craft ever, MB | 500; 452; 458 | 252; 251; 248 | 250; 250; 252 |
+| All craft after the load, GB (PSS) | 15.8; 16.3; 16.0 | **20.8; 20.6; 20.7** | 19.2; 19.1; 19.1 |
+| Batches refused | 55; 12; 1 | 0; 0; 0 | 0; 0; 0 |
+| Batches refused in the first 30 s | 85; 52; 32 | **46; 111; 105** (last at 5.1; 8.8; 7.6 s) | 88; 55; 36 |
+| Counts exact; exit code | All; 0 | All; 0 | All, on 270 craft; 0 |
+
+Maps were not compared. Saves and freshness are not like for like, since 0.8.0's figures include its harness's lateness. The 359 MB of an earlier run did not recur.
