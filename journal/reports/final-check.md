@@ -1,9 +1,9 @@
 # The promises, checked from the clients' record
 
 A model that had written none of the code listed what the brief and the manual promise. It recorded every call and reply over HTTP while real craft failed under load, and judged that record with a checker that imports nothing of wakemap.
-The rig and the checker began as an earlier tester's. All runs below are of 33d21218, on a machine that other work kept busy, so no time here is a benchmark.
+The rig and the checker began as an earlier tester's. The runs below are of 33d21218 unless they name another commit, and were on a machine that other work kept busy, so no time here is a benchmark.
 
-**No saved batch was lost or counted twice, no read went backwards, and no past day counted a batch twice or lacked one in silence.** There are [four small finds](#finds).
+**No saved batch was lost or counted twice, no read went backwards, and no past day counted a batch twice or lacked one in silence.** There are [four small finds](#finds). [The last run](#the-last-run), on the final source, added three misses of progress.
 
 ## The runs
 
@@ -96,9 +96,40 @@ A starved craft may refuse a batch with "the craft's disk is slow or full", thou
 
 The statuses that omitted a craft that was off did not recur: all 561 that were due named it. So those of 0.8.0 remain untraced.
 
+## The last run
+
+The check was repeated on cf8863ac, the final source. Its first two fleets shared one machine at the same time. Another model, which had written none of the code either, traced what was flagged from the records and logs, and reproduced nothing.
+
+| Run | Faults | Calls saved | Reads | Safety and estimates | Progress |
+|---|---|---|---|---|---|
+| 300 craft and two stations on direct links, for four minutes at about 100 batches a second (seed 240391) | 37 killed at once, twice. Smaller kills, SIGTERM, pauses, lone craft, and one-way and lossy links. Three lost and three restored disks, of which four were stations'. A discard, a retirement, an added station, and a rolling upgrade to the later release | 24,650 | 20,367 | Held | One flag |
+| 14 craft and two stations on radios, for four minutes (240392) | Two kills of nearly all members, smaller kills, SIGTERM, pauses, partitions, and one-way and lossy links. A second copy, a restored craft, and both stations' disks lost. A discard, a retirement, and that upgrade | 4,052 | 7,603 | Held | Three flags |
+| Nine craft of 0.8.0, upgraded three at a time (240536) | Kills, SIGTERM, pauses and partitions, and then `wakemap keys` and a new station | 1,135 | 2,523 | Held | Held |
+| Six craft of 0.8.0 on radios, upgraded together (240536) | The same | 793 | 2,137 | Held | Held |
+
+Every final count was exact, and no call was left in doubt. The programs of 0.8.0 worked as [above](#from-080), and all their 82,499 rows counted once at every craft.
+Around that upgrade young lanes again read low, as 14.2 for 24, which is further off than the second find. Their margins held the truth.
+
+Three of the four flags are real misses, and are now [known issues](../../docs/known-issues.md) without tests. None comes from a lack of processors. Times are seconds into the run.
+
+1. **Three of 300 craft refused reads for about 21 s after a start. This is a miss.** That was 11 of the 11,891 reads that were due from 15 s after a craft was joined.
+   Craft 3, 115 and 1 started at 142, 156 and 211. Each had its full exchange within 9 s, and then awaited "the answers of craft that are running" until 163, 177 and 232. Their disks were not in doubt.
+   A one-way cut of 83 or 93 members began during each wait, at 159 or 221, and six craft had been paused during the first. Craft 1 answered as its cut healed, and the others while theirs lasted.
+   They probably awaited witnesses that had just gone out of reach, but the logs do not name them. The manual promises reads to a craft that reaches one other, and none of its seven deliberate waits is this one.
+2. **On radios, running craft were named `unreachable` for 8 s. This is a miss.** The checker's 104 are names, in 51 statuses of 11 members, from 266.5 to 274.9. A station was also named from 254 to 275, which the checker does not judge.
+   All members but a retired one had been killed at 234, and started again by 243. No fault followed, and the inputs stopped at 255. Each of six craft was first named 7 to 9 s after its last save, and only by members beyond its own range.
+   So relayed heartbeats seem not to have come in time. Why is untraced. Batches still reached all members within seconds. The promises say that `unreachable` is no answer of the map, but nothing allows it to be wrong.
+3. **On radios, one call took 30.5 s to be saved. This is a real wait that the manual did not list.** The bound of 30 s is the checker's: the promises set no time for a save.
+   After the same restart, craft 1 saved on new feeds from 253.5, but needed until 275.2 for 26 calls on a feed of its earlier boot. Two other craft had calls that took 27 and 28 s.
+   A call on an old feed is refused after 2 s in the queue, and this sensor paused for a second before each repeat. At the end, one to five calls got through in each such round. This one was refused eight times.
+   The known refusals on radios need lost keepers, and the known slow repeats need a slow radio and one relay. Neither was so here.
+4. **On radios, two of 4,732 replies took 10.05 and 10.08 s. This is no miss of a promise.** A craft holds a call for at most 10 s, and looks every 0.1 s, so the "ten seconds" of [the API](../../docs/api.md) can be passed by a tenth. A client's timeout must be longer than that.
+   One call came 1.5 s after 13 members had been killed, and got `pending`. The other came as its craft was retired, and was refused with "no links join this craft to two others", which is the wrong cause. Repeats saved both within 5 s.
+
 ## Not checked
 
-- The brief's 300 batches a second, its partition of ten minutes, and 300 craft on radios. Nor were 300 craft upgraded.
+- The brief's 300 batches a second, its partition of ten minutes, and 300 craft on radios. The last run reached about 100 a second, and upgraded 300 craft to the later release, but not from 0.8.0.
+- On the final source: a two-way partition or joined sides among 300 craft, a dock, and the planted errors.
 - Power cuts that drop unsynced writes, damaged or full disks, wrong clocks, rollbacks without a trace, and three bad disks, with their 410.
 - What is on which disk, bounds on memory and disks, airtime, `--duty`, and frames that collide.
 - `install`, `replace`, `move`, `retire --stolen`, the rotation of keys, and systemd. An upgrade restarted `wakemap node` from the other environment, on the same bundle and data.
