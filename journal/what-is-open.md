@@ -17,7 +17,7 @@ These fall short, or are untraced:
 - Margins of stated watches equal 0.8.0's at the median. Their mean for all time is 2% wider, and New York's gates have 28.0% for 27.2%.
 - `radar` reads 0.80 and 0.89 of its vessels in two worlds. Craft that share a lane out, and state no watch, read half, within the margin.
 - Most swept harbours that miss their margins more than once were not traced. [The last one that was](bugs/a-patrols-hours-did-not-add-up.md) had a real cause, so the others deserve a look.
-- A young lane can read a third low, within its margin, while its craft is also fed old days. A past day of one even lane can be 6% off, of which rounding explains 4.4.
+- A young lane can read up to 40% low, within its margin, while its craft is also fed old days. A past day of one even lane can be 6% off, of which rounding explains 4.4.
 - On New York as a live source, 1,031 of 25,970 rows wait over 30 s for their check. In 0.8.0 none did.
 
 ## Reads
@@ -29,7 +29,7 @@ These fall short, or are untraced:
 3. 300 patrols take 21 cores with forty operators, for 14. [An unread craft](an-unread-craft.md) takes about 55 ms a second, for 35. Its second fold cannot go without a change of format.
 4. In its first 30 s a fleet drops up to 2.5% of its queries, and can refuse more batches than 0.8.0 did.
 5. A point's p50 is 12 ms, for 10. The largest craft has 250 MB, for 220, and the whole fleet 21 GB, where 0.8.0 had 16.
-6. The slowest 1% of batches take about 3 s to show everywhere among patrols, where 0.8.0 took 1.8.
+6. The slowest 1% of batches take 2.1 s to show everywhere among patrols with four operators, and 3 with forty, where 0.8.0 took 1.8.
 7. On a fifth of a core a point's p99 is 386 to 451 ms, and the first read takes 6 to 14 s. 10,000 points take 1.1 to 2.7 s, for 0.5.
 8. Not run: day-old patrols, an enforced 256 MB, reads on radios, and the first release beside this one.
 
@@ -74,6 +74,7 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 ## The final check
 
 [The record of clients](reports/final-check.md), [the outside scripts](reports/outside-scripts-on-0.9.0.md), [the storms](reports/long-runs-on-0.9.0.md) and [the installs](reports/installing-0.9.0.md) each name their commit. They did not all run on one.
+The record, the upgrade from 0.8.0, and the 97 scripts on doubles and wrong answers ran on the final source, cf8863ac. The record kept every promise of safety, and showed [three waits](reports/final-check.md#the-last-run) that have no test yet.
 The benchmarks still have rows that say "not measured", and `docs/accuracy.md` marks some figures as older. 0.9.0 has not been recorded in `tests/released`.
 
 ## Tests and structure

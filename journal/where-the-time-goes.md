@@ -192,3 +192,63 @@ The commits ran in turn on 32 idle cores. Times are in milliseconds, in the orde
 | Counts exact; exit code | All; 0 | All; 0 | All, on 270 craft; 0 |
 
 Maps were not compared. Saves and freshness are not like for like, since 0.8.0's figures include its harness's lateness. The 359 MB of an earlier run did not recur.
+
+## The two commands at the release
+
+They ran in turn with 0.8.0, three times each, and every count was exact. Times are in milliseconds, and once warm unless a row says otherwise. Only small changes of the fuse, and one of the overlay, followed this commit.
+
+`wakemap bench --craft 300 --seconds 90 --seed 180003`
+
+| | 90056d54 | a17058bd |
+|---|---|---|
+| Queries dropped, of 6,000 | 0; 3; 0 | 0; 0; 0 |
+| Queries dropped in the first 30 s, of 3,000 | 74; 64; 19 | 0; 0; 0 |
+| A point, p50 | 947; 1,589; 756 | 12.4; 12.8; 14.0 |
+| A point, p99 | 6,662; 8,369; 4,186 | 53.4; 49.2; 60.7 |
+| A list, p50 | 915; 1,597; 728 | 6.4; 6.3; 6.6 |
+| A list, p99 | 6,663; 8,487; 4,192 | 22.1; 21.8; 30.1 |
+| A point in the first 30 s, p99 | Never; never; 10,309 | 2,272; 3,202; 3,392 |
+| A save, p50 | 31,997; 33,452; 32,416 | 31.8; 31.8; 34.6 |
+| A save, p99 | 36,156; 36,993; 36,734 | 71.2; 68.6; 81.0 |
+| The harness's sensors late, p99 | 36,020; 36,845; 36,597 | 4.6; 4.7; 4.5 |
+| 10,000 points (6 asked), p50 | 12,101; 7,871; 5,502 | 2,726; 2,625; 2,971 |
+| 10,000 points, p99 | 17,155; 13,115; 5,908 | 3,214; 3,018; 3,372 |
+| Freshness, p50 | 33,095; 34,506; 33,158 | 1,234; 1,226; 1,251 |
+| Freshness, p99 | 37,197; 37,810; 37,518 | 4,138; 3,974; 4,320 |
+| Freshness as read, p50 | Never (9,024; 9,417; 8,975 of 16,500 missed) | 1,682; 1,678; 1,722 |
+| Freshness as read, p99 | Never | 3,893; 3,805; 4,143 |
+| Cores | 24.6; 24.7; 24.6 | 18.5; 18.6; 20.1 |
+| The largest craft ever, MB | 225; 224; 224 | **233; 232; 233** |
+| All craft after the load, GB | 12.9; 12.9; 12.8 | 12.7; 12.7; 12.7 |
+| All craft after the check, GB | 31.8; 32.2; 31.4 | **32.9; 32.8; 32.8** |
+| Batches refused | 0; 0; 0 | 0; 0; 0 |
+| Batches refused in the first 30 s | 0; 0; 0 | **19; 4; 18** (last at 4.3; 4.0; 5.1 s; all 27,000 saved in the end) |
+| Patterns right; ARI; RMSE, m/s; coverage (each run) | 12 of 12; 0.947; 0.199; 0.954 | 12 of 12; 0.947; 0.199; 0.955 |
+
+0.8.0's save and freshness here are nearly all its harness's lateness.
+
+`wakemap bench --craft 300 --world patrol --age 3 --operators 4 --seconds 65 --warm-up 30 --no-maps --seed 180002`
+
+| | 90056d54 | a17058bd |
+|---|---|---|
+| Queries dropped, of 700 | 487; 468; 478 | 0; 0; 0 |
+| Queries dropped in the first 30 s, of 600 | 516; 509; 512 | 0; 0; 0 |
+| A point, p50 | Never | 11.8; 11.3; 10.3 |
+| A point, p99 | Never | 37.3; 44.4; 30.7 |
+| A list, p50 | Never | 6.1; 6.2; 5.3 |
+| A list, p99 | Never | 32.0; 25.3; 23.0 |
+| A point in the first 30 s, p99 | Never | 3,445; 4,765; 4,091 |
+| A save, p50 | 45.4; 42.8; 43.2 | 37.4; 36.9; 34.3 |
+| A save, p99 | 94.0; 83.8; 88.2 | 67.5; 66.5; 61.6 |
+| The harness's sensors late, p99 | 14.0; 11.2; 12.4 | 4.7; 4.4; 4.5 |
+| 10,000 points (4 asked), p50 | 4,094; 3,777; 3,826 | 1,269; 1,313; 1,203 |
+| 10,000 points, p99 | 6,879; 6,458; 6,272 | 2,455; 2,333; 2,517 |
+| Freshness, p50 | 1,315; 1,362; 1,365 | 1,148; 1,147; 1,148 |
+| Freshness, p99 | 1,789; 1,806; 1,831 | **2,083; 2,181; 2,140** |
+| Freshness as read, p50 | 3,447; 3,337; 3,371 | 1,185; 1,178; 1,188 |
+| Freshness as read, p99 | 4,304; 4,170; 4,364 | 1,902; 1,921; 1,895 |
+| Cores | 23.0; 22.3; 22.4 | 13.8; 13.6; 12.7 |
+| The largest craft ever, MB | 362; 359; 382 | 225; 224; 223 |
+| All craft after the load, GB | 15.5; 15.4; 15.5 | **16.1; 16.1; 16.1** |
+| Batches refused | 0; 0; 0 | 0; 0; 0 |
+| Batches refused in the first 30 s | 5; 4; 11 | **24; 23; 17** (last at 3.2; 4.8; 3.4 s; 12,951 saved, as in 0.8.0) |
