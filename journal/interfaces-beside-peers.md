@@ -1,6 +1,6 @@
 # Files and the command line, beside their peers
 
-**Most targets are missed.** Only `--help` meets its own, and a zone on ten weeks. Reading is about twice as fast as it was, and still misses. Grids and gates are slower than in 0.8.0, and the rest is as it was.
+**Most targets are missed.** Only `--help` meets its own, and a zone on ten weeks. Tables are read 1.3 to 1.9 times as fast as they were, and NMEA two to three times, and both still miss. Grids and gates are slower than in 0.8.0, and the rest is as it was.
 
 ## The problem
 
@@ -89,3 +89,19 @@ Ten weeks of ordinary traffic were refused for a leap of daylight saving. Three 
 
 The variants showed no misread. Parquet had one: MMSIs stored as 32-bit floats merged vessels, and are now refused.
 One empty point refused a whole file, as did polars's kind of text, and a carriage return in a name was a traceback. We built the files from Marine Cadastre's description, and had no download to try.
+
+## On a quiet machine
+
+The commit before these changes and the release ran in turn, three times each, with `--harbours 8`. The host held up the last run. Only `--help`, tables and NMEA have ranges that do not overlap, and tables gain less here than above.
+
+| | 7b59ea78, s | Ratios to the peer | 5c1ff64a, s | Ratios to the peer | Target |
+|---|---|---|---|---|---|
+| `--help` | 1.94; 2.18; 1.84 | 23.1; 24.2; 22.5 | 0.120; 0.106; 0.138 | 1.11; 1.22; 1.25 | 2.5 |
+| `status` | 0.508; 0.469; 0.609 | 5.63; 4.10; 5.45 | 0.574; 0.432; 0.643 | **5.85; 5.71; 5.94** | 2.5 |
+| Reading a CSV of 8 harbours | 12.2; 12.5; 12.0 | 11.4; 11.2; 11.7 | 9.66; 9.20; 11.7 | **7.79; 8.87; 6.63** | 6 |
+| Reading a week of NMEA | 16.6; 16.8; 17.4 | 19.9; 21.7; 22.7 | 5.93; 6.07; 8.40 | **5.62; 7.63; 6.50** | 2.5 |
+| `feed` of a week | 17.2; 16.6; 18.1 | 49.4; 49.8; 41.9 | 19.9; 15.1; 23.7 | **42.0; 47.2; 48.9** | 20 |
+| A CSV export | 2.47; 2.12; 2.70 | 6.50; 7.56; 7.63 | 2.45; 1.84; 2.75 | **6.58; 7.33; 7.58** | 5 |
+| A density grid | 0.566; 0.419; 0.530 | 135; 116; 156 | 0.418; 0.397; 0.545 | **81.7; 161; 144** | 12 |
+| A gate | 0.096; 0.098; 0.088 | 15.8; 18.0; 17.2 | 0.072; 0.059; 0.090 | **9.06; 15.6; 15.5** | 6 |
+| A zone | 0.066; 0.035; 0.044 | 29.9; 18.7; 24.3 | 0.039; 0.027; 0.052 | **17.3; 17.2; 25.3** | 6 |
