@@ -7,7 +7,7 @@ import msgspec
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
-FORMAT = 8
+FORMAT = 9
 """The newest that this release can read, of all that craft send. See `release`."""
 FIRST_FORMAT = 8
 """That a roster can name."""
