@@ -43,6 +43,7 @@ def signing_key(fleet):
 def test_a_roster_of_release_0_8_0_keeps_its_discards(fleet):
     moment = ["0123456789abcdef", 1.7e9, 0, True, 1.7e9, 3, [[5, 1, 2]], False, None]
     old = {"discards": {"craft-001": 2}, "discarded_at": {"craft-001": moment}, "format": None}
+    fleet.set_format(8)
     fleet.catch_up([signed(fleet, version=3, **old)])
     assert (fleet.roster().generations(), fleet.roster().format) == ({1: 2}, 8)
     assert run("keys", fleet.folder).exit_code == 0
