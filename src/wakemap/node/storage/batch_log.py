@@ -120,22 +120,24 @@ class BatchLog:
         return stage is not None
 
     def _stages(self) -> Iterator[tuple[model.Learner, bytes]]:
+        """Another release's learner makes other bodies. Its batches are folded all the same, since
+        the open tally has them from nowhere else."""
         if not (record := self._records.get(f"{_PREFIX}state")):
             return
         reached, state = msgpack.decode(record, type=tuple[bytes, bytes])
         try:
             learner = model.Learner.restore(state)
-        except ValueError:  # Of another release.
-            return
-        self.length = 0
+        except ValueError:
+            learner, reached = model.Learner(), mark(b"")
+        self.length, position = 0, (0, 0)
         yield learner, reached
         for before, packed, hint, place in self._batches():
-            if before != reached:
+            if before != reached and not (place and place.position > position):
                 return
             reached = mark(learner.fold(packed.batch(), hint))
             if self._recorder and place:
                 self._recorder.add_again(place, packed.rows, learner.seen)
-            self.length += 1
+            self.length, position = self.length + 1, place.position if place else position
             yield learner, reached
 
     def _batches(self) -> Iterator[_Logged]:
