@@ -6,6 +6,7 @@ Only `archive` and `past` touch a disk. See docs/history.md and journal/daily-ta
 """
 
 from wakemap.history.grid import Grid
-from wakemap.history.recorder import BatchId, Recorder
+from wakemap.history.open_tally import BatchId
+from wakemap.history.recorder import Recorder
 
 __all__ = ["BatchId", "Grid", "Recorder"]
