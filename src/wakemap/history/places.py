@@ -15,7 +15,7 @@ from wakemap import gis
 from wakemap.area import Floats
 from wakemap.history.grid import Grid, Ints
 from wakemap.history.rasters import SECONDS, WATCHED, WAYS
-from wakemap.history.tables import CHANCE, GUESSED, HIGH, HOURS, LOW, REACHED
+from wakemap.history.tables import CHANCE, GUESSED, HIGH, HOURS, LOW, REACHED, Table
 
 _PROBES = 8
 """Across a square."""
@@ -35,6 +35,9 @@ class Total(NamedTuple):
 
 class Place(Protocol):
     squares: Ints
+
+    def of_day(self, rows: Table) -> Table:
+        """A day's rows of its squares, as they are to be added up."""
 
     def figures(self, total: Total) -> dict[str, Any]:
         """The fields of a reply."""
@@ -147,6 +150,9 @@ class GateLine:
         self._weights = np.einsum("kls,rlw->rksw", used, across).reshape(2, 3, -1)
         self._shares = used[0].sum(axis=0) / line.length
 
+    def of_day(self, rows: Table) -> Table:
+        return rows
+
     def figures(self, total: Total) -> dict[str, Any]:
         watch = _Watch.of(self._shares, total.sums)
         rates, *moved = (self._weights @ _hourly(total.sums)[:, :SECONDS].ravel()).T
@@ -171,6 +177,9 @@ class ZoneWater:
         self._inside, larger, smaller = weights[:, self.squares]
         self._rim, self._across_m = (larger - smaller) / 2, polygon.area**0.5
         self._shares = self._inside * grid.square_m**2 / polygon.area
+
+    def of_day(self, rows: Table) -> Table:
+        return rows
 
     def figures(self, total: Total) -> dict[str, Any]:
         sums, watch = total.sums, _Watch.of(self._shares, total.sums)
@@ -215,6 +224,9 @@ class DensityCells:
         self._shares = sparse.csr_array(entries, (columns * rows, len(self.squares)))
         self._cells = np.arange(columns * rows).repeat(np.diff(self._shares.indptr))
         self._square_m, self._across_m = grid.square_m, max((wide_m * high_m) ** 0.5, grid.square_m)
+
+    def of_day(self, rows: Table) -> Table:
+        return rows
 
     def figures(self, total: Total) -> dict[str, Any]:
         sums, shares, watch = total.sums, self._shares, _Watch.of(self._shares, total.sums)
