@@ -150,3 +150,10 @@ def test_a_waiting_batch_grows_older_with_its_watch():
 def test_a_lone_surrogate_in_place_of_a_number_is_invalid():
     with pytest.raises(Refusal):
         read(rows(1, vx=["\ud800"], track=["\ud800"]) | {"\ud800": 1})
+
+
+def test_a_list_of_the_sensors_own_is_no_row():
+    quiet = {"watch": DISC | {"t": T}, "tags": ["mast"]}
+    assert len(read(quiet | rows(0))) == 0
+    with pytest.raises(Refusal, match="no `t`"):
+        read(quiet)

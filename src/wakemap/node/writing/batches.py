@@ -156,10 +156,11 @@ def _radius_m(water: Water) -> float:
 
 
 def _whole(body: dict[str, Any], rows: Rows, area: Area, max_rows: int) -> Batch:
-    # Columns of unknown names are rows too, or they would pass for water that is empty.
-    if any(isinstance(value, list) and value for value in body.values()):
-        if missing := [name for name in ("t", "vx", "vy") if name not in body]:
-            raise Refusal(422, f"the rows have no `{missing[0]}`")
+    filled = {name for name, value in body.items() if isinstance(value, list) and value}
+    missing = [name for name in ("t", "vx", "vy") if name not in body]
+    if filled and missing:  # Columns under other names must not pass for water that is empty.
+        raise Refusal(422, f"the rows have no `{missing[0]}`")
+    if filled.intersection(Rows.__struct_fields__):
         return _batch(rows, area, max_rows)
     if not rows.watch:
         raise Refusal(422, "a batch needs at least one row, or a `watch`")
