@@ -1,6 +1,7 @@
 """What reads are shown while maps are fused behind them, and how many fuses that takes."""
 
 import asyncio
+import time
 import weakref
 from random import Random
 from unittest.mock import MagicMock
@@ -361,3 +362,19 @@ def test_a_fuse_that_waited_long_for_a_processor_is_followed_by_no_long_rest():
         now[0] += 15
         pacing.end_fuse(2)
     assert pacing.next_at(True) < now[0] < pacing.next_at(False) < now[0] + 3
+
+
+@on_a_loop
+async def test_a_read_behind_its_token_is_refused_in_time_however_often_it_is_woken():
+    replica, tokens, driver = await being_read(**NEVER), Tokens(b"secret"), MagicMock()
+    core, replica.craft.retired = driver.__enter__.return_value, False
+    driver.craft, core.lacks, core.gone = replica.craft, dict, lambda _: set()
+    admission = Admission(driver, tokens, replica.views, wait_s=0.02)
+    for _ in range(20):
+        read = asyncio.create_task(admission.admit(tokens.token({B: 2})))
+        await asyncio.sleep(0)
+        time.sleep(0.03)  # The deadline and a waking then meet in one turn of the loop.
+        for watcher in [*replica.views.watchers]:
+            watcher(None)
+        await asyncio.wait([read], timeout=10)
+        assert read.done() and read.exception().status == 503

@@ -57,22 +57,30 @@ class Admission:
         lacking = self._behind(version := await self.decoded(tokens))
         self.require_ready()
         until = asyncio.get_running_loop().time() + self._wait_s
-        if lacking:
-            await self._wait_for(lacking, version)
-        if not (is_shown := partial(self._views.catch_up, version, self._craft.changes))():
-            await self._wait_until_shown(is_shown, until)
+
+        def has_come() -> bool:
+            nonlocal lacking
+            return not (lacking := self._behind(lacking))
+
+        if lacking and not await self._wait(has_come, until):
+            raise self._refusal(lacking, version)
+        is_shown = partial(self._views.catch_up, version, self._craft.changes)
+        if not (is_shown() or await self._wait(is_shown, until)):
+            self._views.show_all()
         self.require_ready()
 
-    async def _wait_until_shown(self, is_shown: Callable[[], bool], until: float) -> None:
-        woken = asyncio.Event()
-        try:
-            with self.watching(lambda _: woken.set()):
-                async with asyncio.timeout_at(until):
-                    while not is_shown():
-                        woken.clear()
+    async def _wait(self, holds: Callable[[], bool], until: float) -> bool:
+        """Whether it has come to hold by that time of the loop's."""
+        woken, now = asyncio.Event(), asyncio.get_running_loop().time
+        with self.watching(lambda _: woken.set()):
+            while now() < until:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout_at(min(now() + _LOOK_EVERY_S, until)):
                         await woken.wait()
-        except TimeoutError:
-            self._views.show_all()
+                woken.clear()
+                if holds():
+                    return True
+        return False
 
     async def decoded(self, tokens: str) -> dict[int, int]:
         try:
@@ -87,19 +95,6 @@ class Admission:
             lacking = core.lacks({stream: n for stream, n in version.items() if stream >= 0})
         generation = self._craft.roster.generation
         return lacking | {key: n for key, n in version.items() if key < 0 and generation(~key) < n}
-
-    async def _wait_for(self, lacking: dict[int, int], version: dict[int, int]) -> None:
-        woken = asyncio.Event()
-        try:
-            with self.watching(lambda _: woken.set()):
-                async with asyncio.timeout(self._wait_s):
-                    while lacking:
-                        with suppress(TimeoutError):
-                            await asyncio.wait_for(woken.wait(), _LOOK_EVERY_S)
-                        woken.clear()
-                        lacking = self._behind(lacking)
-        except TimeoutError:
-            raise self._refusal(lacking, version) from None
 
     def _refusal(self, lacking: dict[int, int], version: dict[int, int]) -> Refusal:
         streams, name = {s: n for s, n in lacking.items() if s >= 0}, self._craft.roster.name
