@@ -246,3 +246,11 @@ def test_an_open_page_asks_for_the_new_key_once_the_old_one_is_dropped(page, tmp
         page.keyboard.press("Enter")
         send_lane(fleet, 1, (4000, 6500), 14, 270)
         expect(page.locator("#legend li")).to_have_count(3)
+
+
+@pytest.mark.long
+def test_a_station_is_not_one_of_the_three_craft_that_a_save_takes(page, make_fleet):
+    open_map(page, fleet := make_fleet(3, shore=1))
+    fleet.kill(2)
+    expect(page.locator("#link")).to_have_text("Cannot save", timeout=90_000)
+    expect(page.locator("#split")).to_contain_text("Nothing can be saved")

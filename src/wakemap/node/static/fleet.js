@@ -53,12 +53,13 @@ export class Fleet {
     this.newestT = Math.min(Math.max(...craft.map(({ last_watched: t }) => t ?? -Infinity)), Math.max(clockT, Date.now() / 1000));
     const [near, checking, lost] = ["in", "checking", "lost"].map((reach) => this.#having(reach));
     const all = near.length + checking.length + lost.length;
-    const canSave = all - lost.length >= DISKS_TO_SAVE;
+    const disks = (members) => members.filter(({ station }) => !station).length;
+    const canSave = disks(near) + disks(checking) >= DISKS_TO_SAVE;
     const silence = craft.every(({ sensor }) => sensor === "none") ? "No sensor yet" : "Sensors silent";
     const isWorse = lost.some(({ name }) => this.#known.get(name) !== "lost") || (!canSave && this.state !== "Cannot save");
     if (isWorse) byId("split").classList.remove("closed");
     const sensors = silentS >= SILENT_S ? silence : heard ? "Live" : "Listening";
-    this.state = !canSave ? "Cannot save" : near.length < DISKS_TO_SAVE ? "Checking" : sensors;
+    this.state = !canSave ? "Cannot save" : disks(near) < DISKS_TO_SAVE ? "Checking" : sensors;
     this.others = [...near, ...checking, ...lost].filter(({ name, api }) => api && name !== me);
     byId("quiet").hidden = this.state !== "Sensors silent";
     patch(byId("quiet-what"), el("strong", "", `No sensor has been heard for ${age(silentS)}${heard ? "" : " or more"}.`), " This is the traffic as it was.");
