@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 from pathlib import Path
 from random import Random
 
@@ -166,3 +167,26 @@ def test_a_restored_craft_answers_no_read_before_it_has_asked_its_keepers(make_f
     eventually(lambda: craft.get("/v1/status")[1].get("waiting_for") == ["craft-003"])
     fleet.start(3)
     assert craft.status()["measurements"] == 5
+
+
+@pytest.mark.parametrize("name", ["history.db", "shelf.db", "events.jsonl", "ledger.recent1"])
+def test_it_replaces_no_file_of_a_folder_that_has_lost_its_ledger(tmp_path, backup, name):
+    (data := tmp_path / "partly").mkdir()
+    (data / name).write_bytes(b"newer")
+    refused = restore(backup, tmp_path / "fleet", "craft-000", data)
+    assert refused.exit_code == 1 and name in refused.output
+    assert {path.name: path.read_bytes() for path in data.iterdir()} == {name: b"newer"}
+
+
+@pytest.mark.parametrize("is_ended", [False, True], ids=["its name is taken", "SIGTERM"])
+def test_a_backup_that_cannot_finish_leaves_its_folder_as_it_is(backup, monkeypatch, is_ended):
+    async def fetch(_, draft):
+        file.write_bytes(b"another run's")
+        if is_ended:
+            signal.raise_signal(signal.SIGTERM)
+        return draft.write(backup.read_bytes())
+
+    (file := backup.with_name("copies") / "today").parent.mkdir()
+    monkeypatch.setattr("wakemap.cli.backup._fetch", fetch)
+    assert run("backup", file, "--api", "http://127.0.0.1:1", "--key", "any").exit_code == 1
+    assert [path.read_bytes() for path in file.parent.iterdir()] == [b"another run's"]

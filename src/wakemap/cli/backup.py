@@ -1,6 +1,7 @@
 """`wakemap backup`: a copy of a running craft's data, over its API."""
 
 import asyncio
+import signal
 from collections import deque
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -28,9 +29,10 @@ def command(file: Path, target: _ask.Target) -> None:
     Without --craft, it takes a station, or else the first craft that answers. With --api, a
     sensor key works too.
     """
-    if file.exists():
-        raise WakemapError(f"{file} exists; choose another name")
+    before = signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the draft goes.
     try:
+        if file.exists():
+            raise FileExistsError
         with TemporaryDirectory(".part", f"{file.name}.", file.parent) as scratch:
             (draft := Path(scratch) / file.name).touch(0o600)
             with open(draft, "r+b") as opened:
@@ -38,10 +40,15 @@ def command(file: Path, target: _ask.Target) -> None:
                 opened.seek(0)
                 deque(backups.sealed_parts(opened), 0)
             sync(draft)
+            file.touch(exist_ok=False)  # Of two runs, only one gets the name.
             draft.replace(file)
         sync(file.parent)
+    except FileExistsError:
+        raise WakemapError(f"{file} exists; choose another name") from None
     except OSError as error:
         raise WakemapError(f"cannot write {file}: {error.strerror}") from error
+    finally:
+        signal.signal(signal.SIGTERM, before)
     click.echo(f"Wrote {file}, a backup of {name}, in {file.stat().st_size:,} bytes.")
 
 

@@ -33,6 +33,8 @@ from wakemap.replication import Whole
 _TITLE = b"wakemap backup\n"
 _SALT_BYTES, _LENGTH_BYTES, _TAG_BYTES = 16, 4, 16
 _DRAFT = "restoring"
+_DATA = "ledger", "checkpoint", "shelf", "history", "events"
+"""How the names of a data folder's files begin."""
 
 
 class About(Struct):
@@ -101,12 +103,19 @@ def _opened(file: BinaryIO, bundle: Bundle) -> Iterator[bytes]:
             raise WakemapError(f"{file.name} is {why}") from None
 
 
+def data_in(folder: Path) -> list[str]:
+    """The names of the files there that hold any of a craft's data."""
+    files = (path for path in folder.glob("*") if path.is_file() and path.stat().st_size)
+    return sorted(path.name for path in files if path.name.partition(".")[0] in _DATA)
+
+
 def restore(path: Path, bundle: Bundle, folder: Path) -> About:
-    """Into a folder that has no ledger. That comes last, so a crash leaves only a lost disk."""
-    if (folder / database.NAME).exists():
+    """Into a folder that has no data. The ledger comes last, so a crash leaves only a lost disk."""
+    if held := data_in(folder):
         raise WakemapError(
-            f"{folder} has a craft's data, which may be newer than the backup, and needs none. To"
-            " restore all the same, stop the craft and move that data away"
+            f"{folder} has a craft's data ({', '.join(held)}), which may be newer than the backup."
+            " A craft that starts on it fetches what it lacks. To restore all the same, stop the"
+            " craft and move that data away"
         )
     with open(path, "rb") as file:
         about = msgpack.decode(next(parts := _opened(file, bundle)), type=About)
