@@ -1,5 +1,6 @@
 """`wakemap install`, onto cards that are folders. `test_units` runs what it installs."""
 
+import os
 import shutil
 import tarfile
 
@@ -147,6 +148,11 @@ def test_a_new_card_starts_from_a_backup(card, fleet):
         (["--feed", "ais.csv"], "give a live SOURCE first"),
         (["--feed", "udp://:99999"], "out of range"),
         (["--feed", ""], "Missing argument"),
+        *((["--node", f"--{its} boat-b"], "HOST:PORT") for its in ("seed", "api", "peer")),
+        (["--node", f"--coastline {os.path.relpath(__file__)}"], "a service cannot see"),
+        (["--feed", "udp://:10110 --state-dir /home/ann"], "a service cannot see"),
+        (["--feed", "udp://:10110 --sender 10.0.0.0/99"], "10.0.0.0/99"),
+        (["--feed", "udp://:10110 --craft craft-001"], "sends to this craft"),
     ],
 )
 def test_bad_options_change_nothing(card, arguments, cause):
@@ -166,3 +172,16 @@ def test_a_bad_archive_changes_nothing(card, fleet):
     assert "bundle is damaged" in install(card, bad).output
     assert "give the FILE.tar" in install(card).output
     assert not any(card.iterdir())
+
+
+def test_a_partition_of_its_own_is_not_another_crafts_data(card):
+    (card / "var/lib/wakemap/lost+found").mkdir(parents=True)
+    assert install(card, packed(card)).exit_code == 0
+
+
+def test_an_installation_that_failed_gets_its_feeder_when_it_is_repeated(card):
+    (obstacle := card / "etc/default").parent.mkdir()
+    obstacle.touch()
+    assert install(card, packed(card)).exit_code == 1
+    obstacle.unlink()
+    assert install(card).exit_code == 0 and enabled(card) == {"wakemap", "wakemap-feed"}

@@ -19,9 +19,15 @@ from wakemap.errors import WakemapError
 from wakemap.node.storage import backups
 
 _BUNDLE, _DATA, _BACKLOG = "etc/wakemap", "var/lib/wakemap", "var/lib/wakemap-feed"
+_UNITS = "etc/systemd/system"
 _HIDDEN = "/home", "/root", "/tmp", "/var/tmp"
 """From the services."""
 _Files = dict[str, bytes]
+
+
+def is_in_sight(path: Path) -> bool:
+    """Of a service, which starts in the root folder."""
+    return path.is_absolute() and not any(map(path.is_relative_to, _HIDDEN))
 
 
 class Machine:
@@ -33,7 +39,7 @@ class Machine:
             raise WakemapError("installing takes root, and systemd")
         if self._is_live and not Path("/run/systemd/system").exists():
             raise WakemapError("systemd does not run here; in a container, run `wakemap node`")
-        if self._is_live and any(map(self._program.is_relative_to, _HIDDEN)):
+        if self._is_live and not is_in_sight(self._program):
             raise WakemapError(f"a service cannot see {self._program}; put it in /opt/wakemap")
 
     def installed(self) -> Bundle | None:
@@ -50,7 +56,8 @@ class Machine:
             bundle.craft,
         )
         folders = [self._root / its for its in (_BUNDLE, _DATA, _BACKLOG)]
-        if not is_known and any(any(folder.glob("*")) for folder in folders):
+        names = {path.name for folder in folders for path in folder.glob("*")} - {"lost+found"}
+        if names and not is_known:
             raise WakemapError(
                 f"this machine has the files of {name_of(before) if before else 'some craft'}. If"
                 " its card is a clone, or that craft is retired, stop its services, and delete"
@@ -65,6 +72,10 @@ class Machine:
         _write(folders[1], {} if backup or is_known else files["data"])
         _write(folders[0], files["bundles"])
         archive.unlink()
+
+    def has_services(self) -> bool:
+        """They come last, so an installation that failed has none."""
+        return (self._root / _UNITS / "wakemap.service").exists()
 
     def has_settings(self, service: str) -> bool:
         return self._settings(service).exists()
@@ -90,7 +101,7 @@ class Machine:
         _run("systemd-tmpfiles", root, "--create", "-", given=owned)
         api = f"https://{name}.craft.localhost" if bundle.host else "http://127.0.0.1"
         words = {"PROGRAM": self._program, "NAME": name, "API": f"{api}:{API_PORT}"}
-        (units := self._root / "etc/systemd/system").mkdir(0o755, parents=True, exist_ok=True)
+        (units := self._root / _UNITS).mkdir(0o755, parents=True, exist_ok=True)
         for unit in (resources.files("wakemap.admin") / "units").iterdir():
             write_private(units / unit.name, _filled(unit.read_text(), words).encode(), 0o644)
         wanted = ["wakemap", *["wakemap-feed"] * with_feeder]

@@ -3,6 +3,7 @@
 import re
 import sqlite3
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -16,17 +17,23 @@ from wakemap.readers.options import FileOptions
 _USUAL_SOURCE = "udp://:10110"
 
 
-def _checked(option: str, text: str, command: click.Command, *first: str) -> list[str]:
-    """Its words, if that command takes them."""
+def _checked(option: str, text: str, command: click.Command, *first: str) -> dict[str, Any]:
+    """That command's parameters, if it takes these words as a service."""
     try:
         if re.search(r"""["'`$\\]""", text):
             raise click.UsageError("it takes no quotes, $ or backslashes")
         parsed = command.make_context(option, [*first, *text.split()], help_option_names=[])
+        for path in (its for its in parsed.params.values() if isinstance(its, Path)):
+            if not installing.is_in_sight(path):
+                why = f"a service cannot see {path}; put it under /etc, and give its whole path"
+                raise click.UsageError(why)
         if command is node.command:
             node.check(**parsed.params)
+        elif parsed.params["fleet"] or parsed.params["craft"]:
+            raise click.UsageError("the feeder sends to this craft; for others, give --api")
     except click.UsageError as error:
         raise click.BadParameter(error.format_message(), param_hint=option) from None
-    return text.split()
+    return parsed.params
 
 
 @click.command("install")
@@ -62,9 +69,10 @@ def command(
         raise click.UsageError("give the FILE.tar that `wakemap pack` has written for this craft")
     name = installing.name_of(bundle)
     is_station = bundle.craft in bundle.open_roster(bundle.roster).stations
-    if source is None and not machine.installed():
+    if source is None and not (machine.has_services() or machine.has_settings("wakemap-feed")):
         source = "none" if is_station else _USUAL_SOURCE
-    words = [] if source in (None, "none") else _checked("--feed", source or "", feed.command)
+    words = [] if source in (None, "none") else (source or "").split()
+    fed = {} if source in (None, "none") else _checked("--feed", source or "", feed.command)
     if words and (is_station or not is_live(words[0])):
         why = (
             f"{name} is a station, which takes no batches"
@@ -72,14 +80,14 @@ def command(
             else "give a live SOURCE first"
         )
         raise click.BadParameter(why, param_hint="--feed")
-    if words:
-        LiveSource(words[0], FileOptions(), (), False)  # It checks the address, and opens nothing.
-    given = _checked("--node", options or "", node.command, "bundle", "--data=data")
+    if words:  # It checks the addresses, and opens nothing.
+        LiveSource(words[0], FileOptions(), fed["senders"], fed["join_senders"])
+    _checked("--node", options or "", node.command, "/etc/wakemap", "--data=/var/lib/wakemap")
     try:
         if archive:
             machine.take(archive, bundle, files, backup)
         if options is not None:
-            machine.configure("wakemap", WAKEMAP_OPTIONS=" ".join(given))
+            machine.configure("wakemap", WAKEMAP_OPTIONS=" ".join(options.split()))
         if source == "none":
             machine.forget("wakemap-feed")
         elif words:

@@ -5,12 +5,18 @@ import click
 from wakemap.batch import MAX_ROWS
 from wakemap.cli import _options
 from wakemap.cli._options import FILE, FOLDER, count
+from wakemap.node.links import addresses
 from wakemap.node.links.group import USUAL_KBIT
 from wakemap.node.run import Options, run
 from wakemap.release import Release
 
 
-def check(radio: tuple[str, ...], radio_kbit: float | None, duty: float | None, **_: Any) -> None:
+def check(
+    radio: tuple[str, ...], radio_kbit: float | None, duty: float | None, **options: Any
+) -> None:
+    for address in (*map(options.get, ("api", "peer", "advertise")), *options["seeds"]):
+        if address is not None:
+            addresses.split(address)
     if radio[1:]:
         why = "a craft has one radio; to join two channels, link two craft directly with --seed"
         raise click.BadParameter(why, param_hint="--radio")
