@@ -1,9 +1,12 @@
 """A roster names the fleet's format, which `wakemap upgrade` raises while craft run."""
 
 import json
+import re
 import subprocess
 import zlib
 from base64 import b64decode
+from datetime import datetime, timedelta
+from zoneinfo import ZoneInfo
 
 import pytest
 from admin.commands import run
@@ -115,3 +118,9 @@ def test_a_station_is_awaited_too_and_no_craft_can_go_back(make_fleet):
     fleet.kill(0)
     ended = subprocess.run(old, capture_output=True, text=True, timeout=60)
     assert (ended.returncode, "Upgrade wakemap on this machine" in ended.stderr) == (1, True)
+
+
+@pytest.mark.parametrize(("given", "hours"), [("GMT+8", 8), ("utc -05:00", -5)])
+def test_the_zone_that_is_advised_for_an_offset_has_that_offset(tmp_path, given, hours):
+    (advised,) = re.findall(r"Etc/\S+\d", run("init", tmp_path, "--time-zone", given).output)
+    assert ZoneInfo(advised).utcoffset(datetime(2027, 1, 1)) == timedelta(hours=hours)

@@ -1,5 +1,6 @@
 """Options that describe a fleet."""
 
+import re
 from zoneinfo import available_timezones
 
 import click
@@ -28,6 +29,13 @@ def _zone_named(_: click.Context, __: click.Parameter, text: str | None) -> str 
     zones = {name.lower(): name for name in available_timezones() - {"localtime", "Factory"}}
     if (given := text.strip().lower().replace(" ", "_")) in zones:
         return zones[given]
+    if offset := re.fullmatch(r"(?:gmt|utc)?([+-])0?(\d+)(?::00)?", given.replace("_", "")):
+        fixed = f"Etc/GMT{'-' if offset[1] == '+' else '+'}{offset[2]}"  # Their sign is inverted.
+        if fixed in zones.values():
+            raise click.BadParameter(
+                f"{text!r} is no time zone; give an IANA name, such as Europe/London. If the clocks"
+                f" there never change, UTC{offset[1]}{offset[2]} is named {fixed}, with that sign"
+            )
     like = [zones[name] for name in zones if name.endswith(f"/{given}")] or ["Europe/London"]
     raise click.BadParameter(f"{text!r} is no time zone; give an IANA name, such as {min(like)}")
 
