@@ -107,3 +107,21 @@ def test_status_names_only_a_craft_that_has_been_gone_for_weeks():
     assert not [*remedies(members, {})]
     (advice,) = remedies([*members, member("sunk", 40)], {})
     assert ": sunk." in advice and "--stolen" in advice
+
+
+@pytest.mark.parametrize("is_repeated", [False, True], ids=["keys", "replace"])
+def test_one_that_was_cut_short_is_finished(tmp_path, monkeypatch, is_repeated):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    Authority.create(folder := tmp_path / "fleet", 4, Area())
+    command = "replace", folder, "craft-003", (archive := tmp_path / "new.tar")
+    with monkeypatch.context() as patch:
+        patch.setattr(Authority, "shut_out", interrupt)
+        assert run(*command).exit_code == 1
+    assert (
+        "craft-004 replaces craft-003" in run(*command if is_repeated else ("keys", folder)).output
+    )
+    assert Authority(folder).roster().shuts_out(3) and archive.exists()
+    archive.unlink()
+    assert run("keys", folder).exit_code == 0 and not archive.exists()

@@ -144,7 +144,7 @@ def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(ch
 
 def test_a_copy_that_is_damaged_or_fails_later_stops_no_craft(changed, state, caplog):
     fleet, old = changed
-    (copy,) = state.glob("wakemap/revoked/*")
+    (copy,) = state.glob("wakemap/revoked/*[0-9]")
     copy.write_bytes(copy.read_bytes()[:-1])
     running = Revocations(old)
     assert running.with_bundle() == old.roster

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 from aiohttp import ClientSession
@@ -85,7 +86,26 @@ class Calls:
         async with client.session(ca) as http:
             return await asyncio.gather(*map(call, apis))
 
-    async def _signed_call(self, http: ClientSession, api: str, decree: Decree | None) -> Attempt:
+    def resolve(self, apis: Sequence[str], pattern: str) -> str | None:
+        """As `Operator.resolve` does. Craft of 0.9.0 cannot tell, so among them any id stands."""
+
+        async def ask(api: str) -> Attempt:
+            async with client.session(None if is_public else self._ca) as http:
+                path = f"/v1/patterns/{quote(pattern, safe='')}?period=all"
+                return await self._signed_call(http, api, None, path)
+
+        is_public, trouble = self._authority.has_public_certificates, ""
+        for attempt in (asyncio.run(ask(api)) for api in apis):
+            if attempt.status in (200, 404):
+                return attempt.reply["pattern"]["id"] if attempt.status == 200 else None
+            trouble = trouble if attempt.status == 401 else attempt.error
+        if trouble:
+            raise WakemapError(f"no craft can look up the id ({trouble})")
+        return pattern
+
+    async def _signed_call(
+        self, http: ClientSession, api: str, decree: Decree | None, path: str = _PATH
+    ) -> Attempt:
         asked = await Endpoint(http, api, challenges.ASKING).call("GET", _PATH, _TIMEOUT_S)
         if not isinstance(challenge := asked.reply.get("challenge"), bytes):
             return replace(asked, status=405) if asked.status in (200, 401) else asked
@@ -98,7 +118,7 @@ class Calls:
             self._authority.note_certificate(challenges.giver(challenge), certificate)
         endpoint = Endpoint(http, api, self._authority.prove(challenge, decree))
         if decree is None:
-            return await endpoint.call("GET", _PATH, _TIMEOUT_S)
+            return await endpoint.call("GET", path, _TIMEOUT_S)
         return await endpoint.call("PUT", _PATH, _TIMEOUT_S, msgspec.msgpack.encode(decree))
 
 

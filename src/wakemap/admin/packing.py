@@ -24,6 +24,11 @@ def _is_in_use(data: Path) -> bool:
     return False
 
 
+def awaited(authority: Authority, name: str) -> Path:
+    """The file that says where a `replace` is to pack that craft."""
+    return authority.folder / f"replacing-{name}.json"
+
+
 def pack(authority: Authority, craft: int, archive: Path) -> bool:
     """Whether the archive has the craft's data.
 
@@ -53,5 +58,6 @@ def pack(authority: Authority, craft: int, archive: Path) -> bool:
     sync(data.parent)
     draft.replace(archive)
     sync(archive.parent)
+    awaited(authority, name).unlink(missing_ok=True)
     with tarfile.open(archive) as files:
         return any(each.startswith(f"data/{name}/") for each in files.getnames())

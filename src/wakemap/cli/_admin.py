@@ -3,17 +3,18 @@
 import shlex
 import sys
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 import click
 
-from wakemap.admin import discarding, packing, retiring, upgrading
+from wakemap.admin import discarding, packing, replacing, retiring, upgrading
 from wakemap.admin.authority import Authority
+from wakemap.admin.calls import Calls
 from wakemap.admin.fleet_file import KEY_KINDS
 from wakemap.admin.publish import changing
-from wakemap.cli import _fleet, rename
+from wakemap.cli import _fleet, rename, replace
 from wakemap.cli._options import Command
-from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.launcher import command_to_join
 from wakemap.release import Release
@@ -62,15 +63,16 @@ def add(
         click.echo(f"Then run `wakemap install {added}.tar` there. {_NEW_HOST}")
 
 
-@click.command()
-@_fleet.folder
+@_change
 @click.argument("name")
 @click.argument("archive", metavar="FILE.tar", type=click.Path(dir_okay=False, path_type=Path))
-def pack(folder: Path, name: str, archive: Path) -> None:
+def pack(folder: Path, name: str, archive: Path, apis: tuple[str, ...]) -> None:
     """Write a craft's bundle and data folder to an archive, to install on that craft.
 
     It empties the data folder in DIR, since a craft must get its first one only once.
     """
+    with _changing(folder, apis, offline=True):  # An old folder's bundle takes revoked keys.
+        pass
     with Authority.editing(folder, _release()) as authority:
         has_data = packing.pack(authority, authority.find(name), archive)
     click.echo(f"Wrote {archive}. Move it to {name} by a private route, and keep no copy.")
@@ -218,6 +220,8 @@ def keys(
         click.echo(
             f"No craft in reach knows that {authority.name(craft)} has heard of its discard."
         )
+    for finished in replacing.finish(folder, apis, _release()):
+        click.echo(replace.advice(authority, finished))
     if held_back := authority.held_back():
         names = ", ".join(held_back)
         raise WakemapError(f"all else is done, but the discarded rows of {names} are on the map")
@@ -265,16 +269,7 @@ def name(
         raise click.UsageError("give ID and NAME, or ID and --remove, or neither to list the names")
     with _changing(folder, apis) as authority:
         if pattern is not None:
-            for each in _meant(authority, pattern, remove):
+            resolve = partial(Calls(authority).resolve, [*authority.reached])
+            for each in rename.meant(resolve, [*authority.roster().pattern_names], pattern, remove):
                 authority.name_pattern(each, name)
     click.echo(rename.listed(authority.roster().pattern_names))
-
-
-def _meant(authority: Authority, given: str, remove: bool) -> list[str]:
-    """With no craft running, nothing can be checked."""
-    urls = list(authority.reached)
-    if not urls:
-        return [given]
-    ca = None if authority.has_public_certificates else authority.ca
-    with Operator(urls, authority.key("operator"), ca=ca, patience_s=3) as operator:
-        return rename.meant(operator, [*authority.roster().pattern_names], given, remove)

@@ -1,6 +1,7 @@
 """`wakemap rename`: names a pattern with an operator's own key, and without the fleet's folder."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -9,7 +10,7 @@ from msgspec import msgpack
 from wakemap import places
 from wakemap.cli import _ask, _places
 from wakemap.cli._options import FILE
-from wakemap.client import ClientError, Endpoint, Operator, session
+from wakemap.client import ClientError, Endpoint, session
 from wakemap.errors import WakemapError
 
 _TIMEOUT_S = 8.0
@@ -32,17 +33,19 @@ def command(
     if file or pattern is None or (name is None) != remove:
         raise click.UsageError("give ID and either NAME or --remove, or else only --places")
     with target.operator() as operator:
-        ids = meant(operator, [*asyncio.run(_call(target, "GET"))], pattern, remove)
+        ids = meant(operator.resolve, [*asyncio.run(_call(target, "GET"))], pattern, remove)
     for each in ids:
         names = asyncio.run(_call(target, "PUT", {"pattern": each, "name": name}))
     click.echo(listed(names))
 
 
-def meant(operator: Operator, named: list[str], given: str, remove: bool) -> list[str]:
+def meant(
+    resolve: Callable[[str], str | None], named: list[str], given: str, remove: bool
+) -> list[str]:
     """The ids to change. A name stays under the id that it was given to, whatever that merges
     into."""
-    found = operator.resolve(given)
-    same = [id_ for id_ in named if found and operator.resolve(id_) == found]
+    found = resolve(given)
+    same = [id_ for id_ in named if found and resolve(id_) == found]
     if remove:
         return same or [given]
     if found is None:

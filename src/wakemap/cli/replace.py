@@ -5,11 +5,12 @@ from pathlib import Path
 
 import click
 
-from wakemap.admin import packing
+from wakemap.admin import replacing
 from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
 from wakemap.cli import _fleet
 from wakemap.errors import WakemapError
+from wakemap.release import Release
 
 
 @click.command("replace")
@@ -26,29 +27,21 @@ def command(folder: Path, old: str, archive: Path, name: str | None, apis: tuple
     """
     if archive.exists() or not os.access(archive.parent, os.W_OK):
         raise WakemapError(f"{archive} exists, or its folder cannot be written; choose another")
-    with changing(folder, apis) as authority:
+    release = click.get_current_context().ensure_object(Release)
+    with changing(folder, apis, release=release) as authority:
         lost = authority.find(old)
         authority.refuse_trial("replace")
-        if authority.is_station(lost):
-            raise WakemapError(f"{old} is a station, which waits for nobody; pack and install it")
-        if lost not in authority.serving():
-            raise WakemapError(
-                f"{old} is retired. If that was a `replace` which was cut short, finish it with"
-                " `wakemap retire --stolen`, and `wakemap pack` of the new craft"
-            )
-        new = authority.add(name, authority.host(lost))
-        authority.retire(lost)
-        authority.provision(new)
+        replacing.begin(authority, lost, name, archive)
         if authority.reached and lost not in authority.silent:
             click.echo(f"{old} was heard lately, so it gets up to 10 s to hand over.")
-    if lost in authority.roster().handing_over:  # One that runs has handed over by now.
-        with changing(folder, apis) as authority:
-            authority.shut_out({lost})
-    with Authority.editing(folder) as authority:
-        packing.pack(authority, new, archive)
-    click.echo(
-        f"{authority.name(new)} replaces {old}. Move {archive} there by a private route, keep no"
-        f" copy, and run: wakemap install {archive.name}\n"
+    for finished in replacing.finish(folder, apis, release):
+        click.echo(advice(authority, finished))
+
+
+def advice(authority: Authority, done: replacing.Replacement) -> str:
+    return (
+        f"{done.new} replaces {authority.name(done.old)}. Move {done.archive} there by a private"
+        f" route, keep no copy, and run: wakemap install {Path(done.archive).name}\n"
         "Sensors with the old craft's key need the new one's. Hand out the new ca.pem, browser.pem"
         " and java.p12."
     )

@@ -31,7 +31,7 @@ def giver(challenge: bytes) -> int:
 
 
 def prove(signing_key: bytes, challenge: bytes, decree: Decree | None) -> str:
-    """The key for one call. Without a decree, that call reads the roster."""
+    """The key for one call. Without a decree, that call reads the roster or a pattern."""
     return credentials.sign(signing_key, _PURPOSE, _digest(decree) + challenge).hex()
 
 

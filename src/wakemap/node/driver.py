@@ -110,7 +110,7 @@ class Driver:
         self.on_advanced: Callable[[set[int]], None] = lambda keys: None
         """Also called, with none, for a new roster."""
         self.on_roster: Callable[[], None] = lambda: None
-        self.keep_revocations: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
+        self.keep_revocations: Callable[[], Awaitable[bool]] = lambda: asyncio.sleep(0, True)
         self.on_kept: Callable[[], None] = lambda: None
         self._told_of = self.craft.roster, self.kept
         self._checkpoint_needed, self._roster_came = asyncio.Event(), asyncio.Event()

@@ -35,21 +35,23 @@ class Revocations:
         self._bundle = bundle
         self._kept: Roster | None = None
         self._writing, self._has_warned = asyncio.Lock(), False
+        self.may_have_forgotten: bool | None = None
+        """A discard. None if this machine has not run the craft."""
+        self.hearing = Hearing()
         try:
             self._path = credentials.state_folder() / f"revoked/{bundle.fleet}-{bundle.craft}"
             credentials.make_private_folder(self._path.parent)
             if not os.access(self._path.parent, os.R_OK | os.W_OK | os.X_OK):
                 raise OSError(errno.EACCES, "it is not writable", str(self._path.parent))
+            self._memory_path = Path(f"{self._path}.discards")
+            if not self._memory_path.exists():  # Only a write shows that the disk takes one.
+                credentials.write_private(self._memory_path, self._memory())
         except (OSError, RuntimeError) as error:
             raise WakemapError(
                 "a craft must remember stolen craft, dropped keys and discards through a restore,"
                 f" and this one cannot ({error}). Set XDG_STATE_HOME to a writable folder outside"
                 " its data folder"
             ) from error
-        self._memory_path = Path(f"{self._path}.discards")
-        self.may_have_forgotten: bool | None = None
-        """A discard. None if this machine has not run the craft."""
-        self.hearing = Hearing()
         with suppress(OSError, DecodeError):
             memory = msgpack.decode(self._memory_path.read_bytes(), type=_Memory)
             self.may_have_forgotten, self.hearing = memory
@@ -97,15 +99,14 @@ class Revocations:
                 async with asyncio.timeout(retry_s if is_due else None):
                     await news.wait()
 
-    async def keep_aside(self, held: Callable[[], SignedRoster]) -> None:
-        """In a thread, since a disk that hangs must not stop the craft."""
+    async def keep_aside(self, held: Callable[[], SignedRoster]) -> bool:
+        """Whether it has. In a thread, since a disk that hangs must not stop the craft."""
 
-        async def write() -> None:
+        async def write() -> bool:
             async with self._writing:
-                await asyncio.to_thread(self.keep, held())
+                return await asyncio.to_thread(self.keep, held())
 
-        if self._is_news(held()):
-            await asyncio.shield(write())
+        return not self._is_news(held()) or await asyncio.shield(write())
 
     def _is_news(self, held: SignedRoster) -> bool:
         return self._has_revoked(held) or self._memory() != self._kept_memory
@@ -115,7 +116,7 @@ class Revocations:
         has_any = revoked.stolen or revoked.dropped_keys or revoked.revoked_before_ms
         return bool(has_any or revoked.discards) and revoked != self._kept
 
-    def keep(self, held: SignedRoster) -> None:
+    def keep(self, held: SignedRoster) -> bool:
         try:
             credentials.make_private_folder(self._path.parent)
             if self._has_revoked(held):
@@ -128,3 +129,5 @@ class Revocations:
             if not self._has_warned:
                 log.warning("a restore would forget what is revoked; trying again: %s", error)
             self._has_warned = True
+            return False
+        return True

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.history.archive import Archive
+from wakemap.node.api import http
 from wakemap.node.driver import Driver
 from wakemap.node.past import event_log
 from wakemap.node.reading.admission import Admission
@@ -39,6 +40,7 @@ class Backups:
     async def send(self, request: web.Request) -> web.StreamResponse:
         """A backup, with all that the craft counts now. Only a bundle of the fleet opens it."""
         async with self._turn:  # Each holds a checkpoint in memory.
+            http.check_key_again(request)
             self._admission.require_ready()
             parts = await self._parts()
             response = web.StreamResponse(headers={"Content-Type": MEDIA_TYPE})
@@ -55,7 +57,8 @@ class Backups:
             pack = core.checkpoint()
             core.io.when_durable(durable.set)
         try:
-            await asyncio.wait_for(durable.wait(), _DISK_WAIT_S)
+            async with asyncio.timeout(_DISK_WAIT_S):
+                await durable.wait()
         except TimeoutError:
             raise Refusal(
                 503, "this craft's disk is slow or full; back up another", waiting_for=[]

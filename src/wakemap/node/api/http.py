@@ -7,6 +7,7 @@ import re
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextvars import ContextVar
 from typing import Any, TypeVar, get_args
 
 import msgspec
@@ -43,6 +44,8 @@ _GZIP_OR_ZLIB = 32 + zlib.MAX_WBITS
 _MAX_MEMBERS = 256
 _RULED_OUT = re.compile(r";\s*q=0\.?0{0,3}\s*(;|$)")
 _MSGPACK = "application/msgpack"
+_KEYED_BY: ContextVar[Callable[[], Roster] | None] = ContextVar("keyed_by", default=None)
+"""Gives the roster, within a call that an API key has opened."""
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 _T = TypeVar("_T")
@@ -132,6 +135,7 @@ async def body(request: web.Request) -> bytearray | bytes:
     try:
         while len(sent) <= MAX_BODY_BYTES and (part := await request.content.readany()):
             sent += part
+        check_key_again(request)
         packing = request.headers.get("Content-Encoding", "identity").lower()
         if packing == "identity" or len(sent) > MAX_BODY_BYTES:
             return sent
@@ -212,8 +216,9 @@ def operator_of(request: web.Request, roster: Roster) -> str | None:
     return operators_name(request.app[AUTHORITY], roster, bearer(request))
 
 
-def _own_key_kind(request: web.Request, roster: Roster) -> str:
-    """Of a key that the roster does not list."""
+def _valid_kind(request: web.Request, roster: Roster) -> str:
+    if kind := key_kind(request, roster):
+        return kind
     if (craft := sensors_craft(request.app[AUTHORITY], roster, bearer(request))) is None:
         raise Refusal(401, "no valid key; send `Authorization: Bearer KEY`")
     if roster.shuts_out(craft):
@@ -224,13 +229,22 @@ def _own_key_kind(request: web.Request, roster: Roster) -> str:
 
 def keyed(roster: Callable[[], Roster], kinds: tuple[str, ...], handler: Handler) -> Handler:
     async def check(request: web.Request) -> web.StreamResponse:
-        kind = key_kind(request, roster()) or _own_key_kind(request, roster())
-        request.app[ON_KEY](request, kind)
+        request.app[ON_KEY](request, kind := _valid_kind(request, roster()))
         if kind not in kinds:
             raise Refusal(403, f"this call needs the {kinds[0]} key, not the {kind} key")
-        return await handler(request)
+        outside = _KEYED_BY.set(roster)
+        try:
+            return await handler(request)
+        finally:
+            _KEYED_BY.reset(outside)
 
     return check
+
+
+def check_key_again(request: web.Request) -> None:
+    """After any wait that the caller can prolong, since its key may have been revoked meanwhile."""
+    if roster := _KEYED_BY.get():
+        _valid_kind(request, roster())
 
 
 def _check_headers(request: web.Request) -> None:

@@ -169,7 +169,9 @@ class Rosters:
         try:
             async with asyncio.timeout(_DISK_WAIT_S):
                 await durable.wait()
-                await self._driver.keep_revocations()
+                if not await self._driver.keep_revocations():
+                    why = "this craft's state folder is full, so a restore would undo revocations"
+                    raise Refusal(503, why)
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
 
