@@ -1,5 +1,7 @@
 """The replies about past days, whose types a station and the Python client share."""
 
+from collections.abc import Iterable
+from datetime import date
 from typing import Annotated, Literal, NotRequired, TypedDict
 
 from msgspec import Meta
@@ -29,6 +31,17 @@ class Missing(TypedDict):
     craft: str
     day: str
     rows: Count
+    last_day: NotRequired[Annotated[str, Meta(description="In a long list, a range's last day.")]]
+    other_craft: NotRequired[Annotated[int, Meta(description="`rows` is also of so many others.")]]
+    unheard: NotRequired[Annotated[bool, Meta(description="Not heard since the day ended.")]]
+
+
+def lacked_days(missing: Iterable[Missing]) -> list[str]:
+    """Each day that some entry covers, in order."""
+    spans = {(its["day"], its.get("last_day", its["day"])) for its in missing}
+    ends = ([date.fromisoformat(end).toordinal() for end in span] for span in spans)
+    days = {day for first, last in ends for day in range(first, last + 1)}
+    return [str(date.fromordinal(day)) for day in sorted(days)]
 
 
 _Dates = TypedDict("_Dates", {"from": str, "to": str})

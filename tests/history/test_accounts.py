@@ -32,4 +32,4 @@ def test_the_largest_counts_in_any_order_and_only_what_a_loser_alone_has_is_miss
         own = accounts.account(archive.entries(0), 0)
         archive.close()
         assert sorted(own.counted[:, 0]) == [1, 4]
-        assert accounts.missing(own, reading, None, [], range(9)) == {2: 9}
+        assert accounts.missing(own, reading, None, [], range(4)).tolist() == [-1, -1, 9, -1]

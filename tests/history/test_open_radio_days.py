@@ -32,5 +32,6 @@ def test_a_batch_of_today_that_is_not_fetched_yet_leaves_the_earlier_days_whole(
     flowing = Reading(version, 0, 0, craft.batches, 0, heads, heads, 0, version)
     missing = partial(accounts.missing, fetched, flowing, partial(summaries.describe, GRID))
     labels = [msgpack.decode(its, type=Tally).label for its in craft.tallies()]
-    require([*missing(labels, days)] == [days[-1]] and days[-1] in missing([], days))
-    assert [*missing([], days)] == [days[-1]]
+    require((missing(labels, days) >= 0).tolist() == [False, False, True])
+    require(missing([], days)[-1] >= 0)
+    assert (missing([], days) >= 0).tolist() == [False, False, True]

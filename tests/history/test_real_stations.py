@@ -102,6 +102,7 @@ def test_the_rows_of_release_0_8_are_missing_on_their_days_until_a_discard(tmp_p
         run("settle", "--fleet", folder)
         patterns = operator.patterns("all")["patterns"]
         day = date.fromordinal(GRID.day(patterns[0]["last_seen"]))
+        eventually(lambda: "unheard" not in str(operator.past_density(day, day, columns=1, rows=1)))
         missing = operator.past_density(day, day, columns=1, rows=1)["missing"]
         assert {its["craft"] for its in missing} >= set(patterns[0]["craft"])
         operator.include(send(fleet, 0, day=-2000))
@@ -188,3 +189,19 @@ def test_days_without_data_and_a_craft_say_why(harbour, tmp_path):
         operator.past_gate(FIRST, LAST, **GATE)
     assert not isinstance(refusal.value, Unavailable)
     assert "Europe/Oslo" in run("init", tmp_path, "--time-zone", "Oslo").output
+
+
+def test_days_that_craft_save_beyond_a_broken_link_are_not_whole(make_fleet):
+    fleet = make_fleet(4, shore=1, cuttable=True)
+    assert whole(fleet, token=send(fleet, 0, day=0) + "," + send(fleet, 0, day=1))
+    fleet.partition([[0, 1, 2], [3, 4]])
+    with station(fleet) as operator:
+        eventually(lambda: len(operator.status()["unreachable"]) == 3)
+        token = send(fleet, 0, day=2)
+        periods = operator.past_gate(FIRST, LAST, "day", **GATE)["periods"]
+    assert [len(its["missing"]) for its in periods] == [0, 3, 3, 3]
+    assert periods[2]["margins"]["rightward"][1] > 0
+    days = "--from", FIRST, "--to", LAST, "--fleet", fleet.folder
+    assert "Out of reach: craft-000" in run("gate", *in_degrees(GATE), *days).output
+    fleet.heal()
+    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0)

@@ -162,6 +162,10 @@ class Stations:
             found.update(self._batches[day, key])
         return found
 
+    def _missing(self, own, reading, shown):
+        rows = accounts.missing(own, reading, self._truth.describe, shown, DAYS).tolist()
+        return {day: its for day, its in zip(DAYS, rows, strict=True) if its >= 0}
+
     def check(self):
         """Returns each station's answers: by craft, the batches and what is missing."""
         truth, answers = self._truth, []
@@ -172,7 +176,7 @@ class Stations:
             for craft, reading in station.craft.face.readings.items():
                 own = accounts.account(archive.entries(craft), truth.discards[craft])
                 shown = [label for label in labels if label.craft == craft]
-                missing = accounts.missing(own, reading, truth.describe, shown, DAYS)
+                missing = self._missing(own, reading, shown)
                 counted, lacking = self._counted(archive, own), Counter()
                 due = {batch for head in reading.heads for batch in members(head.body)}
                 for batch in (its for its in due if truth.generation[its] == own.generation):
@@ -182,7 +186,7 @@ class Stations:
                 assert all(truth.day[batch] == day for batch, day in counted)
                 assert all(truth.generation[batch] == own.generation for batch, _ in counted)
                 assert lacking <= Counter(missing), "an answer lacks rows in silence"
-                answer[craft] = counted, accounts.missing(own, reading, truth.describe, [], DAYS)
+                answer[craft] = counted, self._missing(own, reading, [])
             answers.append(answer)
         return answers
 

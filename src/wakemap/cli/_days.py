@@ -11,6 +11,7 @@ from wakemap.cli import _ask
 from wakemap.cli._counts import figure
 from wakemap.cli._options import Command
 from wakemap.client import By, Operator
+from wakemap.past_replies import lacked_days
 from wakemap.replies import MarginCause, Pair
 
 _WHOLE_PATIENCE_S = 70.0
@@ -81,10 +82,16 @@ def print_days(
 
 def print_caveats(reply: Mapping[str, Any], err: bool = False) -> None:
     if missing := reply["missing"]:
-        days, craft = (sorted({its[key] for its in missing}) for key in ("day", "craft"))
+        days, craft = lacked_days(missing), sorted({its["craft"] for its in missing})
         click.echo(
             f"Incomplete: the station may lack rows of {_some(craft)}, on {_some(days)}."
             " --whole waits for them.",
+            err=err,
+        )
+    if unheard := sorted({its["craft"] for its in missing if its.get("unheard")}):
+        click.echo(
+            f"Out of reach: {_some(unheard)}. A day is whole once each craft has been heard since"
+            " it ended, or is retired.",
             err=err,
         )
     if short := reply.get("short_of_room"):

@@ -76,6 +76,8 @@ class Account:
     """The `days` of the latest tallies, by their first position."""
     counted: Ints = field(default_factory=lambda: np.zeros((0, 3), np.int64))
     """A row for each day of each tally that counts: the day, its serial, and some of its name."""
+    last_day: int = 0
+    """Of those."""
 
 
 def account(entries: Sequence[Entry], generation: int) -> Account:
@@ -98,6 +100,7 @@ def account(entries: Sequence[Entry], generation: int) -> Account:
     latest = sorted((entry.brief for entry in entries), key=lambda brief: brief.last)[-_RECENT:]
     own.recent = {brief.first: brief.days for brief in latest}
     own.counted = np.array(counted, np.int64).reshape(-1, 3)
+    own.last_day = int(own.counted[:, 0].max(initial=0))
     return own
 
 
@@ -121,9 +124,9 @@ def missing(
     describe: summaries.Describe,
     shown: Iterable[Label],
     days: range,
-) -> dict[int, int]:
-    """By day, the most rows that may be lacking. A day of watching alone may lack none, and is
-    listed all the same. `reading` is of summaries that have all of the account."""
+) -> Ints:
+    """By day, the most rows that may be lacking. That is 0 if only a watch is, and -1 if nothing
+    is. `reading` is of summaries that have all of the account."""
     found, unknown = Counter(own.losers), summaries.positions(reading) - own.positions
     dated: Runs = ()
     for label in {its.first: its for its in sorted(shown, key=lambda its: its.last)}.values():
@@ -132,18 +135,20 @@ def missing(
             for day, (batches, rows) in label.days.items():
                 if label.generation >= own.generation and batches > had.get(day, (0, 0))[0]:
                     found[day] += rows - had.get(day, (0, 0))[1]
+    lacking = np.full(len(days), -1)
+    for day in filter(days.__contains__, found):
+        lacking[day - days.start] = max(found[day], 0)
     if (undated := unknown - count(dated)) > 0:
         now = summaries.head(reading, describe)
-        every, rows = np.array(days), max(now.rows - own.rows, 0)
+        every, rows = np.arange(days.start, days.stop), max(now.rows - own.rows, 0)
         elsewhen = np.zeros((2, len(every)), np.int64)
         for gap in *own.gaps, _Gap(unknown, rows, now):
             apart = (every < gap.head.first_day) | (every > gap.head.last_day)
             apart |= gap.head.generation < own.generation
             elsewhen = np.maximum(elsewhen, np.outer(gap[:2], apart))
-        at = elsewhen[0] < undated
-        for day, most in zip(every[at].tolist(), (rows - elsewhen[1, at]).tolist(), strict=True):
-            found[day] = max(found[day], most)
-    return {day: rows for day, rows in sorted(found.items()) if day in days}
+        most = np.where(elsewhen[0] < undated, (rows - elsewhen[1]).clip(0), -1)
+        lacking = np.maximum(lacking, most)
+    return lacking
 
 
 def _news(label: Label, reached: Position, version: Mapping[int, int]) -> Runs:

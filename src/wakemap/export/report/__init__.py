@@ -15,6 +15,7 @@ from wakemap.export.past import PastDensity
 from wakemap.export.report import drawings
 from wakemap.export.report.drawings import number, shown, with_margin
 from wakemap.export.source import coastline_of
+from wakemap.past_replies import lacked_days
 from wakemap.places import Place
 
 
@@ -41,7 +42,7 @@ def _page(operator: Operator, past: PastDensity) -> str:
         rows.append(_row(*cells))
         sections.append(f"<section id=p{at}><h3>{title}</h3>{_by_day(now, before)}</section>")
     (layer,) = past.layers()
-    lacking = sorted({its["day"] for its in layer.missing})
+    lacking = lacked_days(layer.missing)
     warning = (
         f"<p class=warning>Incomplete: the station may lack rows of {len(lacking)} of these days."
     )

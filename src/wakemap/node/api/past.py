@@ -205,9 +205,8 @@ class PastCalls:
         except OSError as error:
             why = f"this station cannot read its past ({error}); retry, or ask another"
             raise Refusal(503, why, waiting_for=[]) from None
-        lacked = sorted({entry["craft"] for entry in days.whole["missing"]})
-        if query.whole and (lacked := lacked or snapshot.fields.get("left_out", [])):
-            why = f"this station lacks some of these days from {len(lacked)} craft, such as"
+        if query.whole and (lacked := days.lacked or snapshot.fields.get("left_out", [])):
+            why = f"this station may lack some of these days from {len(lacked)} craft, such as"
             why += f" {lacked[0]}; retry, or leave out `whole` to see what is missing"
             raise Refusal(503, why, waiting_for=lacked)
         await self._recall.wait(snapshot.changes)

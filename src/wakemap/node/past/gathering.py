@@ -4,31 +4,33 @@ import asyncio
 import logging
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from datetime import date
 from functools import partial
+from itertools import compress
 from math import inf
 from typing import Any, NamedTuple
 
 import aiohttp
+import numpy as np
 from yarl import URL
 
 from wakemap.credentials import Bundle
 from wakemap.history import Grid, accounts, summaries
 from wakemap.history.accounts import Account
 from wakemap.history.archive import Cursor
+from wakemap.history.missing import UNHEARD_ROWS, Lacking
 from wakemap.history.past import Past
 from wakemap.history.places import Place
 from wakemap.history.summaries import positions
 from wakemap.history.tally import Label
 from wakemap.node.links import addresses
 from wakemap.node.past import messages
+from wakemap.node.past.absences import Absences
 from wakemap.node.past.keeping import Keeping
 from wakemap.node.past.messages import TallyReply, TallyRequest
 from wakemap.node.reading.recall import Recall
 from wakemap.node.refusal import Refusal
-from wakemap.past_replies import Missing
 from wakemap.replication import Face, Reading, Site
 
 _ASK_EVERY_S, _ASK_STATIONS_EVERY_S, _AGAIN_S = 30.0, 10.0, 5.0
@@ -50,6 +52,8 @@ class PlaceDays(NamedTuple):
     """Each has the fields of a reply, from `from` and `to` to `missing`."""
     known: list[int]
     """All the days that the station has a tally of, in order."""
+    lacked: list[str]
+    """The craft of which something may be missing."""
 
 
 @dataclass
@@ -82,6 +86,7 @@ class Gathering:
         self._bundle, self._craft, self._keeping, self._recall = bundle, craft, keeping, recall
         self.grid, self._archive, self._in_thread = grid, keeping.archive, keeping.in_thread
         self._past = Past(grid, keeping.archive, keeping.folder)
+        self._absences = Absences(craft, grid, keeping.folder)
         self._sources: dict[int, _Source] = {}
         self._cursors: dict[int, Cursor] = {}
         self._accounts: Mapping[int, Account] = {}
@@ -110,6 +115,9 @@ class Gathering:
             self._accounts = await self._in_thread(self._past.accounts, generations)
             self._cursors = await self._in_thread(self._archive.cursors)
             self._fetch_what_is_due()
+            await self._in_thread(self._absences.keep)
+            if self._craft.ready:
+                self._absences.note(self._accounts)
             await self._make_tables()
             self._trouble = ""
         except (OSError, Refusal) as error:
@@ -246,40 +254,35 @@ class Gathering:
         told = await self._in_thread(
             self._past.ask, place, periods, self._craft.roster.generations()
         )
-        every = range(periods[0].start, periods[-1].stop)
-        missing: dict[int, list[Missing]] = {day: [] for day in every}
-        names = {day: date.fromordinal(day).isoformat() for day in every}
-        for craft, by_day in await self._missing(told.accounts, every):
-            name = self._craft.roster.name(craft)
-            for day, rows in by_day.items():
-                missing[day].append({"craft": name, "day": names[day], "rows": rows})
+        lacking = await self._lacking(told.accounts, range(periods[0].start, periods[-1].stop))
+        replies = await asyncio.to_thread(lacking.replies, told.whole, periods, told.periods)
+        return PlaceDays(*replies, told.days, lacking.craft)
 
-        def dated(days: range, figures: dict[str, Any]) -> dict[str, Any]:
-            lacked = [entry for day in days for entry in missing[day]]
-            return {"from": names[days[0]], "to": names[days[-1]], **figures, "missing": lacked}
-
-        return PlaceDays(dated(every, told.whole), [*map(dated, periods, told.periods)], told.days)
-
-    async def _missing(
-        self, told: Mapping[int, Account], days: range
-    ) -> Iterator[tuple[int, dict[int, int]]]:
+    async def _lacking(self, told: Mapping[int, Account], days: range) -> Lacking:
         """A craft's labels date its newest batches, if they are asked for after those have come."""
         readings, roster = dict(self._craft.readings), self._craft.roster
-        own = {key: told.get(key) or Account(roster.generation(key)) for key in sorted(readings)}
-        lacking = [key for key in own if positions(readings[key]) > own[key].positions]
-        asked = {key: task for key in lacking if (task := self._showing(key, readings[key]))}
-        waiting = [*self._waiting.labels.values()]
+        unheard = self._absences.first_days(told)
+        own = {key: told.get(key) or Account(roster.generation(key)) for key in readings}
+        behind = [key for key in own if positions(readings[key]) > own[key].positions]
+        asked = {key: task for key in behind if (task := self._showing(key, readings[key]))}
+        labels = [*self._waiting.labels.values()]
         if asked:
-            await asyncio.wait(asked.values(), timeout=_LABELS_WAIT_S)
+            done, _ = await asyncio.wait(asked.values(), timeout=_LABELS_WAIT_S)
+            labels += (label for task in done for label in task.result())
 
-        describe = partial(summaries.describe, self.grid)
+        def by_craft() -> Lacking:
+            crafts, describe = sorted({*own, *unheard}), partial(summaries.describe, self.grid)
+            rows = np.full((len(crafts), len(days)), -1)
+            for craft, its in zip(crafts, rows, strict=True):
+                if craft in own:
+                    shown = (label for label in labels if label.craft == craft)
+                    its[:] = accounts.missing(own[craft], readings[craft], describe, shown, days)
+                after = its[max(unheard.get(craft, days.stop) - days.start, 0) :]
+                after[:] = after.clip(0) + UNHEARD_ROWS
+            lacks = rows.max(axis=1) >= 0
+            return Lacking([*map(roster.name, compress(crafts, lacks))], days, rows[lacks])
 
-        def of(craft: int) -> tuple[int, dict[int, int]]:
-            shown = asked[craft].result() if craft in asked and asked[craft].done() else []
-            shown = [label for label in shown + waiting if label.craft == craft]
-            return craft, accounts.missing(own[craft], readings[craft], describe, shown, days)
-
-        return map(of, own)
+        return await asyncio.to_thread(by_craft)
 
     def _showing(self, craft: int, reading: Reading) -> asyncio.Task[list[Label]] | None:
         source = self._sources.setdefault(craft, _Source())

@@ -7,8 +7,9 @@ const WHOLE_DAY_H = 22;
 
 /** A paragraph, if the station may lack rows of a reply's days. */
 export function lacking({ missing = [] }) {
-  const [days, craft] = ["day", "craft"].map((field) => new Set(missing.map((its) => its[field])));
-  const which = days.size > 1 ? `${count(days.size)} of these days` : [...days][0];
+  const [days, craft] = [new Set(), new Set(missing.map((its) => its.craft))];
+  for (const { day, last_day = day } of missing) for (let t = Date.parse(day); t <= Date.parse(last_day); t += 864e5) days.add(t);
+  const which = days.size > 1 ? `${count(days.size)} of these days` : missing[0]?.day;
   return missing.length ? [el("p", "", el("strong", "", "Incomplete. "), `The station may lack rows of ${which}, from ${names([...craft])}.`)] : [];
 }
 

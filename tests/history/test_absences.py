@@ -1,0 +1,95 @@
+"""Which days a station leaves open for the craft that it does not hear."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+from history.lanes import GRID, MONDAY
+
+from wakemap.history.accounts import Account
+from wakemap.node.past.absences import Absences
+
+DAY_S = 86_400
+
+
+class Fleet:
+    """What a station's core shows of six craft, on a clock that the test sets."""
+
+    me, is_station = 6, True
+
+    def __init__(self, folder):
+        self.now, self.off, self.accounts, self.readings = GRID.start(MONDAY) + 3600, set(), {}, {}
+        self.others, self.roster = frozenset(range(6)), SimpleNamespace(names=range(7))
+        self._folder, self._counted_at = folder, {}
+        self.boot()
+
+    def boot(self):
+        self.absences = Absences(self, GRID, self._folder)
+        self.absences.keep()
+
+    def silent(self):
+        return self.off
+
+    def sure_of(self, *_):
+        return True
+
+    def news_at(self):
+        return dict.fromkeys(self.others - self.off, self.now)
+
+    def age_s(self, at):
+        return self.now - at
+
+    def changed_at(self, key):
+        return self._counted_at[key]
+
+    def save(self, craft, day):
+        self.accounts[craft], self._counted_at[craft] = Account(last_day=day), self.now
+        self.readings[craft] = SimpleNamespace(heads=[SimpleNamespace(key=craft, body=b"")])
+
+    def open_days(self, after_s=0, off=None):
+        self.now, self.off = self.now + after_s, self.off if off is None else {*off}
+        self.absences.note(self.accounts)
+        self.absences.keep()
+        return {k: day - MONDAY for k, day in self.absences.first_days(self.accounts).items()}
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch):
+    fleet = Fleet(tmp_path)
+    monkeypatch.setattr(time, "time", lambda: fleet.now)
+    return fleet
+
+
+def test_a_day_ends_once_each_shift_has_been_heard_after_it_and_a_restart_knows_that(fleet):
+    fleet.save(0, MONDAY)
+    assert fleet.open_days() == {}
+    assert fleet.open_days(DAY_S, off=[3, 4, 5]) == {3: 0, 4: 0, 5: 0}
+    fleet.save(0, MONDAY + 1)
+    fleet.open_days(1200, off=[])
+    assert fleet.open_days(1200, off=[0, 1, 2]) == {0: 1, 1: 1, 2: 1}
+    fleet.boot()
+    assert fleet.open_days(3 * DAY_S) == {0: 1, 1: 1, 2: 1}
+    fleet.others -= {0, 1, 2}
+    assert fleet.open_days() == {}
+
+
+def test_craft_that_could_go_on_with_a_file_are_awaited_from_its_day(fleet):
+    fleet.save(0, MONDAY - 900)
+    fleet.save(3, MONDAY - 800)
+    fleet.open_days()
+    assert fleet.open_days(60, off=[0, 1]) == {0: 0, 1: 0}
+    assert fleet.open_days(60, off=[0, 1, 2]) == {0: -900, 1: -800, 2: -800}
+
+
+def test_a_row_of_next_year_does_not_count_as_news(fleet):
+    fleet.save(0, MONDAY + 365)
+    fleet.open_days()
+    assert fleet.open_days(3 * DAY_S, off=[0]) == {0: 0}
+
+
+def test_a_spare_or_an_added_craft_leaves_earlier_days_whole(fleet):
+    fleet.save(0, MONDAY)
+    assert fleet.open_days(off=[5]) == {5: 0}
+    assert fleet.open_days(off=[0, 1, 5]) == {0: 0, 1: 0, 5: 0}
+    fleet.others, fleet.roster.names = fleet.others | {7, 8, 9}, range(10)
+    assert set(fleet.open_days(off=[5, 7, 8, 9]).values()) == {0}
