@@ -50,6 +50,7 @@ class ScriptedCraft:
         self.owners, self.covered = lambda: [], []
         """What it says of other feeds' water, and of the rows that other files have covered."""
         self.news, self.more_routes = {}, []
+        self.number, self.generation = 0, "0"
         self.awake = asyncio.Event()
         self.awake.set()
 
@@ -107,7 +108,9 @@ class ScriptedCraft:
 
     async def _water(self, request):
         self.news = msgspec.msgpack.decode(await request.read())
-        return reply(200, name="0 7", craft=1, owners=self.owners())
+        return reply(
+            200, name=f"{self.number} 7", craft=1, owners=self.owners(), generation=self.generation
+        )
 
     async def _covered(self, request):
         self.sample = msgspec.msgpack.decode(await request.read())
@@ -125,7 +128,9 @@ class ScriptedCraft:
             return reply(503, error="no keepers")
         feed = f"{self.prefix}{len(self.feeds)}"
         self.feeds[feed] = 0
-        return reply(201, feed=feed)
+        return reply(
+            201, feed=feed, measured_for={"craft": self.number, "generation": self.generation}
+        )
 
     async def _put(self, request):
         feed, number = request.match_info["feed"], int(request.match_info["number"])

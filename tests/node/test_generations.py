@@ -320,3 +320,13 @@ def test_a_fast_clock_cannot_pass_a_call_that_came_before_a_bad_disk_s_craft_hea
     machine.give()
     machine.hear()
     assert machine.fold(received) is None
+
+
+def test_a_batch_tells_a_stand_in_of_its_own_crafts_discard(machine):
+    body = rows(2, age_s=[50, 5], track=[1, 1], generation=machine.reply())
+    machine.t += 100
+    received = replace(machine.receive(body), measured_for=Known(craft=1, generation=1 << 30))
+    assert machine.fold(received).track.tolist() == [ONLY_COUNTED] * 2
+    machine.t += 10
+    assert machine.fold(replace(received, uptime_s=110)).track.tolist() == [ONLY_COUNTED, 1]
+    assert machine.bodies[0] == 0

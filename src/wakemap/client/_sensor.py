@@ -13,8 +13,8 @@
 6. A craft judges the number before the rows, so 413 and 422 end a doubt. A 400 does not: that
    craft may not know the feed. Without a doubt, such a batch tries one more feed.
 7. Only a craft judges a batch. A proxy's 400 or 404 is a refusal, and its 413 ends no doubt.
-8. A batch is copied as it is handed over, and its ages grow from that moment. Unless it has a
-   `generation`, it states the one that the sensor knew when its rows were measured.
+8. A batch is copied as it is handed over, and its ages grow from that moment. Unless it has its
+   own, it states the `generation` and `measured_for` that the sensor had when it was measured.
 """
 
 import asyncio
@@ -39,6 +39,7 @@ from wakemap.client._http import Attempt, Endpoint, encode, pauses_s
 MAX_IN_DOUBT = 16
 """With so many, no new feed is opened: the craft cannot save anyway."""
 _STATES_BY_STATUS = {200: "saved", 409: "absent", 410: "unknown", 429: "refused"}
+_REMARKS = {"outside", "generation", "measured_for"}
 _QUEUED_S = 1.5
 _Record = Callable[[Any, str, int], Awaitable[None]]
 
@@ -70,7 +71,8 @@ class Receipt:
     rows: tuple[int, ...] = field(default=(), repr=False)
     """From `Sensor.submit`: which of the given rows the batch has, counted from 0."""
     generation: str | None = field(default=None, repr=False)
-    """Of a saved batch, for a caller that stores rows: see `later_generation`."""
+    measured_for: Mapping[str, Any] | None = field(default=None, repr=False, compare=False)
+    """Both are of a saved batch, for a caller that stores rows: see `later_generation`."""
 
 
 class _Body:
@@ -78,8 +80,7 @@ class _Body:
 
     def __init__(self, columns: Mapping[str, Any], known: Generation | None = None) -> None:
         body = {"waited_s": 0.0} | msgpack.decode(encode(columns))
-        if known and "generation" not in body and (text := known.as_of(oldest_s(body))):
-            body["generation"] = text
+        body = (known.as_of(oldest_s(body)) if known else {}) | body
         self._data, self._taken_s = encode(body), time.monotonic()
 
     def now(self) -> bytes:
@@ -362,7 +363,7 @@ class AsyncSensor:
                     Attempt(self._endpoint.api, method, path, *times_s, 0, why, tag=tag)
                 )
             raise
-        self._generation.hear(attempt.reply.get("generation"))
+        self._generation.hear(attempt.reply)
         self.trouble = "" if attempt.status in (200, 201, 409) else attempt.error
         if self._on_attempt:
             self._on_attempt(attempt)
@@ -432,8 +433,9 @@ def _receipt(attempt: Attempt, after_doubt: bool) -> Receipt:
     state, reply = _state(attempt), attempt.reply
     if state == "saved":
         place = reply["stream"], reply["n"] or 0, reply["token"]
-        remarks = {name: reply[name] for name in ("outside", "generation") if name in reply}
-        return Receipt(state, *place, ignored=tuple(reply.get("ignored", ())), **remarks)
+        remarks = {name: reply[name] for name in reply.keys() & _REMARKS}
+        ignored = tuple(name for name in reply.get("ignored", ()) if name != "measured_for")
+        return Receipt(state, *place, ignored=ignored, **remarks)
     is_judged = attempt.status in (413, 422) and not attempt.is_foreign
     if after_doubt and state != "unknown" and not is_judged:
         state = "pending"

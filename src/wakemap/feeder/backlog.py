@@ -89,6 +89,8 @@ class Label(msgspec.Struct, frozen=True):
     generations: tuple[tuple[float, str], ...] = ()
     """What its run knew of discards, from each uptime on. A batch states what was known when its
     oldest row was heard, so that a craft needs no clock to tell whether a discard takes it."""
+    crafts: tuple[tuple[float, int, str], ...] = ()
+    """The craft that its run measured for from each uptime on, and that one's last generation."""
 
     @property
     def named(self) -> list[tuple[str, Call]]:
@@ -309,12 +311,19 @@ class Backlog(Outbox):
     def meet(self, fleet: str) -> None:
         """What it knows of another fleet is void."""
         if self.label and fleet not in (self.label.fleet, self.label.met):
-            self.amend(claims={}, marks=(), generations=())
+            self.amend(claims={}, marks=(), generations=(), crafts=())
         self.amend(fleet=fleet)
 
     def learn(self, generation: str, at_s: float) -> None:
         if self.label:
             self.amend(generations=(*self.label.generations, (at_s, generation)))
+
+    def measure_for(self, craft: int, generation: str, at_s: float) -> None:
+        if self.label:
+            crafts = self.label.crafts
+            if crafts and crafts[-1][1] == craft:
+                crafts, at_s = crafts[:-1], crafts[-1][0]
+            self.amend(crafts=(*crafts, (at_s, craft, generation)))
 
     def spool(self, entry: Entry, instead_of: int = 0) -> int:
         """Returns its id."""
@@ -364,11 +373,15 @@ class Backlog(Outbox):
 
     def plan(self, parcels: Sequence[Parcel], kept: Sequence[Span]) -> None:
         """These now hold all that was read of the spool, and all that was kept before."""
-        generations = self.label.generations if self.label else ()
+        generations, crafts = (
+            (self.label.generations, self.label.crafts) if self.label else ((), ())
+        )
         for parcel in (parcel for parcel in parcels if "heard" in parcel.body):
             began_s = parcel.began_s - self._shift_s
             known = [its for at_s, its in generations if at_s <= began_s]
             parcel.body["generation"] = known[-1] if known else None
+            fed = [its for at_s, its, _ in crafts if at_s <= began_s]
+            parcel.body["measured_for"] = fed[-1] if fed else None
             parcel.body |= {"waited_s": GUESSED_S} if known and self._boot != BOOT else {}
         before, self._planned = self._kept, self._read
         self._kept = {

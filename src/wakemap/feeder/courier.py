@@ -100,8 +100,11 @@ class Courier:
         is_live: bool = False,
         gate: Gate = _open,
         prelude: Prelude = _open,
+        measured_for: Callable[[Any, Parcel], object] = lambda *_: None,
     ) -> None:
-        """A live source waits for a craft that denies it, since it must go on recording."""
+        """A live source waits for a craft that denies it, since it must go on recording.
+        `measured_for` gives that field of a call, from its outbox and its batch."""
+        self._measured_for = measured_for
         self._is_live, self._gate, self._prelude = is_live, gate, prelude
         self._fleet, self._tally, self.able = fleet, tally, fleet.reached
         """The craft that save, as far as is known."""
@@ -194,7 +197,7 @@ class Courier:
             )
             if not lane.rejection and lane.sensor.unsettled == lane.sensor.in_doubt:
                 lane.moved_s = time.monotonic()
-            receipt = await lane.sensor.submit(parcel.to_send(), parcel)
+            receipt = await lane.sensor.submit(self._body(outbox, parcel), parcel)
         if receipt.status == 413:
             self._most_rows = min(self._most_rows, (len(parcel) + 1) // 2) or 1
         if receipt.state in ("saved", "unknown"):
@@ -202,6 +205,9 @@ class Courier:
         elif receipt.state in ("invalid", "denied") and receipt.status not in _BAD_ROWS:
             lane.rejection = receipt.error
         return receipt
+
+    def _body(self, outbox: Outbox, parcel: Parcel) -> dict[str, Any]:
+        return parcel.to_send() | {"measured_for": self._measured_for(outbox, parcel)}
 
     def _lane(self, craft: str, outbox: Outbox) -> _Lane:
         confirmed, confirming = set[str](), asyncio.Lock()
@@ -244,7 +250,7 @@ class Courier:
                 elif isinstance(said := await self._gate(outbox, craft), Attempt):
                     receipt = Receipt("pending", error=said.error)
                 else:
-                    endpoint, body = fleet.endpoint(craft, parcel.api), parcel.to_send()
+                    endpoint, body = fleet.endpoint(craft, parcel.api), self._body(outbox, parcel)
                     endpoint.headers[_TICKET_HEADER] = said or ""
                     receipt = await repeat(endpoint, body, feed, parcel.number, 2 * _STUCK_S)
                 if receipt.status == 400 and craft == parcel.craft and parcel.counts_nothing:

@@ -20,7 +20,9 @@ class Memo(msgspec.Struct):
     name: str = ""
     """Of its sensors in its last run, whose water it need not wait for."""
     generation: str | None = None
-    """The latest that it knew, for the rows that it hears before a craft has answered."""
+    craft: tuple[int, str] | None = None
+    """The latest that it knew, and the craft that it measured for with that one's generation. Both
+    are for the rows that it hears before a craft has answered."""
     feeds: Calls = {}
     """One of each of its craft, on which a new backlog can name its claims."""
 

@@ -52,26 +52,23 @@ class Owners:
         self._numbers: dict[str, int] = {}
         self.name, self.craft = source, 1
         """What other feeds know this one as, and the size of the fleet."""
-        self.generation: str | None = None
-        """As the craft last replied it."""
 
     def besides(self, sources: set[str]) -> list[Owner]:
         """An ended feed's last claim is not to hold up its own backlog."""
         endings = tuple(f" {self._numbers.get(source)}" for source in sources)
         return [its for its in self.all if not its.name.endswith(endings)]
 
-    async def ask(self, craft: str, news: dict[str, Any]) -> None:
-        """Without an answer, the owners fall silent."""
+    async def ask(self, craft: str, news: dict[str, Any]) -> dict[str, Any]:
+        """Returns the reply. Without one, the owners fall silent."""
         waters = {it.said["tag"]: it.owner.grades for it in self._known.values()}
         body, asked_s = news | {"source": self._source, "known": list(waters)}, uptime_s()
         attempt = (await self._fleet.poll([craft], "/v1/water", body))[craft]
         last_s, self._asked_s = self._asked_s, asked_s
         if attempt.status != 200 or "owners" not in attempt.reply:
-            return
+            return {}
         self.name, self.craft, known = attempt.reply["name"], attempt.reply["craft"], self._known
         self._known = {key: it for key, it in known.items() if asked_s - it[1].until_s < _KEPT_S}
         self._numbers = attempt.reply.get("numbers", {})
-        self.generation = attempt.reply.get("generation") or None
         for said in attempt.reply["owners"]:
             if (grades := waters.get(said["tag"])) is None:
                 squares = hearing.numbers(np.array(said["column"]), np.array(said["row"]))
@@ -87,6 +84,7 @@ class Owners:
             it.owner if it.owner.sure_s > -math.inf else it.owner._replace(from_s=math.inf)
             for it in self._known.values()
         ]
+        return attempt.reply
 
 
 def _followed(before: _Known, new: _Known) -> _Known:

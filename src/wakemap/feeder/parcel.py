@@ -12,7 +12,7 @@ from wakemap.batch import ONLY_COUNTED
 from wakemap.client._arrays import has_age, older, oldest_s
 from wakemap.feeder.ages import BOOT, age_s, stamp
 
-_WHOLE = {"watch", "heard", "generation", "waited_s"}
+_WHOLE = {"watch", "heard", "generation", "measured_for", "waited_s"}
 """The fields of a body that are no columns."""
 GUESSED_S = 1e9
 """The wait of a batch whose ages span a reboot, so that only its generation dates it."""

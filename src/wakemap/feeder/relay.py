@@ -17,18 +17,19 @@ import aiohttp
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import Attempt, ClientError, Target, Unavailable, later_generation
+from wakemap.client import Attempt, ClientError, Target, Unavailable
 from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
 from wakemap.feeder.backlog import Backlog, Entry, Label
 from wakemap.feeder.courier import Courier, Tally
+from wakemap.feeder.discards import Discards, recall
 from wakemap.feeder.doubted import Doubted
 from wakemap.feeder.fleet import Fleet, Replaced
 from wakemap.feeder.lookout import Lookout
 from wakemap.feeder.memo import Memo, machine
 from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Call, Calls, Overtaken, Stranded
 from wakemap.feeder.owners import Owners
-from wakemap.feeder.parcel import GUESSED_S, Parcel
+from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.replays import Replays
 from wakemap.readers import _locks, ports
@@ -130,8 +131,7 @@ class Relay:
     async def _run_for_one_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         label = structs.replace(self._label, claims=next_calls.unused(self._memo.feeds))
         self._own = await asyncio.to_thread(Backlog.new, self._folder, label)
-        if self._memo.generation:
-            self._own.learn(self._memo.generation, at_s=-GUESSED_S)
+        recall(self._memo, self._own)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
         tasks = [
             *map(asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()])
@@ -188,9 +188,13 @@ class Relay:
         self._turns[self._own] = self._turn_of(fleet, self._own)
         owners = Owners(fleet, f"ais {self._name(self._label)}")
         prelude, self._like = partial(self._before_feed, fleet), None
-        async with Courier(fleet, self._tally, True, self._hold_turn, prelude) as courier:
+        self._discards = Discards(fleet, self._own, self._memo, self._remember)
+        hooks = self._hold_turn, prelude, self._discards.measured_for
+        async with Courier(fleet, self._tally, True, *hooks) as courier:
             courier.spawn(self._keep_turns(courier))
             courier.spawn(self._keep_naming(fleet, courier))
+            source = f"ais {self._name(self._label)}"
+            courier.spawn(self._discards.follow_first(courier, source, self._news))
             await self._ask(courier, owners)
             courier.spawn(self._keep_asking(courier, owners))
             inherited_s, is_ending = -math.inf, False
@@ -239,12 +243,8 @@ class Relay:
             await self._ask(courier, owners)
 
     async def _ask(self, courier: Courier, owners: Owners) -> None:
-        await owners.ask(courier.able[0], self._news())
-        known = later_generation(self._memo.generation, owners.generation)
-        if known and known != self._memo.generation:
-            self._memo.generation = known
-            self._own.learn(known, uptime_s())
-            await self._remember()
+        craft, news = courier.able[0], self._news()
+        await self._discards.hear(craft, await owners.ask(craft, news))
 
     async def _inherit(self, fleet: Fleet, courier: Courier, stop: Stop) -> None:
         """Lets go of the backlogs that it has drained, and takes those of feeds that have ended."""
@@ -277,6 +277,7 @@ class Relay:
                         f"been sent. So its {rows:,} rows are not sent again, but kept in {path}."
                     )
             backlog.adopt()
+            self._discards.inherit(backlog)
             self._turns[backlog] = self._turn_of(fleet, backlog)
             if backlog.given_up:
                 self._tally.total += backlog.given_up

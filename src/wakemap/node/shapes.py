@@ -54,17 +54,26 @@ class Unsaved(Error):
     counted: bool | UnsetType = UNSET
 
 
+class MeasuredFor(Struct):
+    """A craft's number, and the last `generation` that this craft has given."""
+
+    craft: Count
+    generation: str
+
+
 class Saved(Struct):
     """`n` is its place in the stream, or null if that is long forgotten. `token` covers it.
     `watch` is `assumed` if the batch had none, and its sensor was so taken to stand still.
     `ignored` names the columns that were not used. `generation` says which discards the craft
-    knows of: state the latest with all rows that are measured from now on."""
+    knows of: state the latest with all rows that are measured from now on. State `measured_for`
+    with them too, so that only this craft's discards can take them, wherever they are sent."""
 
     state: Literal["saved"]
     stream: str
     n: Count | None
     token: str
     generation: str
+    measured_for: MeasuredFor
     watch: Literal["assumed"] | UnsetType = UNSET
     ignored: list[str] | UnsetType = UNSET
     outside: Count | UnsetType = UNSET
@@ -78,11 +87,12 @@ class HeldBack(Struct):
 
 
 class Feed(Struct):
-    """`window` is how many of its calls may be in flight at once. `generation` is as in `Saved`."""
+    """`window` is how many of its calls may be in flight at once. The rest is as in `Saved`."""
 
     feed: str
     window: Count
     generation: str
+    measured_for: MeasuredFor
 
 
 class Place(Struct):

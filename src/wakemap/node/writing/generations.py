@@ -1,5 +1,6 @@
 """Decides, as a batch is folded, which of its rows came after their craft's last discard.
 
+Their craft is the one that the batch says they were measured for, or else the one whose feed it is.
 A row is learned on proof: its batch states that generation, or the row is younger than this
 boot's knowledge of the discard. Any other row is only counted. A batch that states a later
 generation than the craft knows teaches it that.
@@ -105,15 +106,25 @@ class Generations:
     def date(self, craft: int, received: Received, of_sums: int = 0) -> Dating:
         self.note()
         roster, known = self._craft.roster, received.known
-        shown = max(of_sums, known.generation_of(craft) if known else 0, received.feeds_generation)
-        generation = (heard := self._hear(craft, shown)).generation
-        if not generation or (known and known.follows(craft, generation)):
+        shown = max(of_sums, received.feeds_generation)
+        for stated in filter(None, (known, received.measured_for)):
+            self._hear(stated.craft, stated.generation_of(stated.craft))
+            shown = max(shown, stated.generation_of(craft))
+        generation = self._hear(craft, shown).generation
+        if generation and not (known and known.follows(craft, generation)):
+            if (confirmed := confirmation(roster, craft)).covers(received.call):
+                return Dating(generation, -inf)
+            had_heard = max(shown, confirmed.generation, self._craft.heard_by(craft)) >= generation
+            if craft != self._craft.me and not had_heard:  # It is retired.
+                return Dating(shown, is_assumed=not known)
+        measured_for = received.measured_for.craft if received.measured_for else craft
+        return self._date_rows(measured_for, received)._replace(generation=generation)
+
+    def _date_rows(self, craft: int, received: Received) -> Dating:
+        """Against that craft's last discard."""
+        heard, known = self._heard.get(craft, _Heard()), received.known
+        if not (generation := heard.generation) or (known and known.follows(craft, generation)):
             return Dating(generation)
-        if (confirmed := confirmation(roster, craft)).covers(received.call):
-            return Dating(generation, -inf)
-        had_heard = max(shown, confirmed.generation, self._craft.heard_by(craft)) >= generation
-        if craft != self._craft.me and not had_heard:  # It is retired.
-            return Dating(shown, is_assumed=not known)
         known_s = received.uptime_s - heard.uptime_s
         if known or heard.is_news or not received.has_age_within(known_s, inf):
             return Dating(generation, known_s, not (known or received.has_ages))

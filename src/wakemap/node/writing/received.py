@@ -39,6 +39,8 @@ class Received:
     """Its craft's, when that opened the feed."""
     call: tuple[int, int, int] = 0, 0, 0
     """Its feed's stream and serial, and its number."""
+    measured_for: Known | None = None
+    """The craft that its sensor was feeding then, with the last that it has heard from that."""
 
     @property
     def clocks(self) -> tuple[float, float]:
