@@ -6,9 +6,10 @@ PYTHONPATH=tests python -m admin.rolling 30 [radio]
 import signal
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import cache
 from itertools import count, cycle
 from tempfile import TemporaryDirectory
 from threading import Event
@@ -34,13 +35,20 @@ def install_later(fleet, index):
     command[1 : command.index("node")] = [later_release.__file__]
 
 
-class Load:
-    """A sensor of 200 rows a batch at each craft that runs. It never repeats a call."""
+def passing(index):
+    for number, batch in enumerate(cycle(lane(1000.0 * (index + 1)))):
+        yield batch | {"t": [t + 500 * number for t in batch["t"]]}
 
-    def __init__(self, fleet, pool, every_s):
+
+class Load:
+    """A sensor at each craft that runs. Unless `is_patient`, it never repeats a call."""
+
+    def __init__(self, fleet, pool, every_s, batches_of, is_patient):
         self._fleet, self._pool, self._every_s = fleet, pool, every_s
-        self._sensors = {}
+        self._sensors, self._batches_of, self._is_patient = {}, cache(batches_of), is_patient
         self.states, self.tokens, self.waits_s = [], {}, []
+        self.rows = defaultdict(list)
+        """By craft, those of each saved batch."""
 
     def start(self, *indices):
         for index in indices:
@@ -48,15 +56,18 @@ class Load:
             self._sensors[index] = stop, self._pool.submit(self._send, index, craft.feed(), stop)
 
     def _send(self, index, feed, stop):
-        craft, batches = Caller(self._fleet.running, index), cycle(lane(1000.0 * (index + 1)))
+        craft, batches = Caller(self._fleet.running, index), self._batches_of(index)
         for number in count(1):
             began_s, batch = time.monotonic(), next(batches)
-            batch["t"] = [t + 500 * len(self.states) for t in batch["t"]]
-            reply = craft.write("PUT", f"/v1/feeds/{feed}/batches/{number}", batch)[1]
+            if self._is_patient:
+                reply = craft.put(feed, number, batch)[1]
+            else:
+                reply = craft.write("PUT", f"/v1/feeds/{feed}/batches/{number}", batch)[1]
             self.waits_s.append(time.monotonic() - began_s)
             self.states.append(reply["state"])
             assert reply["state"] == "saved", (index, reply)
             self.tokens[index] = reply["token"]
+            self.rows[index].append(len(batch["t"]))
             if stop.wait(self._every_s - self.waits_s[-1]):
                 return
 
@@ -73,10 +84,10 @@ class Load:
 
 
 @contextmanager
-def loaded(fleet, every_s):
+def loaded(fleet, every_s, batches_of=passing, is_patient=False):
     with ThreadPoolExecutor(len(fleet.running.craft)) as pool:
         try:
-            yield (load := Load(fleet, pool, every_s))
+            yield (load := Load(fleet, pool, every_s, batches_of, is_patient))
         finally:
             load.stop()
 
@@ -87,8 +98,8 @@ def agreed(fleet, load, indices):
     tokens = ",".join(load.tokens.values())
     tokens = ",".join(craft.status(tokens)["token"] for craft in crafts)
     found = [craft.status(tokens) for craft in crafts]
-    saved = len(load.states)
-    assert {(its["batches"], its["measurements"]) for its in found} == {(saved, 200 * saved)}
+    saved = len(load.states), sum(map(sum, load.rows.values()))
+    assert {(its["batches"], its["measurements"]) for its in found} == {saved}
     assert all(its["version"] == found[0]["version"] for its in found)
     crafts[0].write("POST", "/v1/settle")
     eventually(lambda: not any(craft.status()["holding_back"] for craft in crafts))
