@@ -32,12 +32,15 @@ class Pool(NamedTuple):
 
 
 POOLS = {"scenarios": Pool(6 / 32), "fleets": Pool(12 / 32), "simulations": Pool(20 / 32, 19)}
+AFTERWARDS = {"reported": Pool(14 / 32)}
+"""Open bugs include floods of memory and of disks, which must not fail another test."""
 _PLACES = {
     "chaos/test_limits.py": "simulations",
     "chaos": "scenarios",
     "independent": "scenarios",
     "model": "simulations",
     "replication": "simulations",
+    "reported": "reported",
 }
 """The pool of a file, or else of its folder. All others are in `fleets`."""
 
@@ -49,7 +52,7 @@ def pool_of(file):
 
 def run(name, cores, scratch):
     """Prints failures' names at once. Returns pytest's status, and all that it printed."""
-    pool, began_s, lines = POOLS[name], time.monotonic(), []
+    pool, began_s, lines = (POOLS | AFTERWARDS)[name], time.monotonic(), []
     files = sorted(file for file in HERE.rglob("test_*.py") if pool_of(file) == name)
     command = [
         *("nice", f"-n{pool.niceness}", *PYTEST, f"-n{round(cores * pool.workers_per_core)}"),
@@ -70,6 +73,7 @@ def run_all(cores):
     scratch = Path(tempfile.mkdtemp(prefix="wakemap-"))
     with ThreadPoolExecutor(len(POOLS)) as threads:
         ended = list(threads.map(lambda name: run(name, cores, scratch), POOLS))
+    ended += [run(name, cores, scratch) for name in AFTERWARDS]
     for _, printed in sorted(ended):  # Failures come last.
         print(printed)
     if status := max(abs(status) for status, _ in ended):
