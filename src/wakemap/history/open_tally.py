@@ -1,6 +1,5 @@
 """A tally that still takes batches, and what each of them adds to it."""
 
-import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,17 +9,19 @@ from numpy.typing import NDArray
 
 from wakemap import model
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.batch import SQUARE_M, Batch, Squares, Watch
+from wakemap.batch import SQUARE_M, Squares, Watch
 from wakemap.history import grid as grids
-from wakemap.history.grid import Cover, Grid, Places
+from wakemap.history.grid import Cover, Grid, Ints, Places
 from wakemap.history.rasters import Kind, OpenRaster
 from wakemap.history.tally import Label, Position, Run, Tally, united
 from wakemap.replication import Fold
 
-_MOST_RASTERS, _MOST_RUNS, _MOST_TRACKS = 8, 2048, 8192
-_JOINED_S, _PAID_S, _FASTEST_M_S = (20, 600), 120, 50
-"""Reports that lie so far apart are joined by a straight line, if the later one has paid for most
-of the gap or for `_PAID_S`. If not, the learner has found its vessel out of sight in between."""
+_MOST_RASTERS, _MOST_RUNS = 8, 2048
+_MOST_GRIDS = 4
+"""A batch's guessed water, times its days, has at most so many times the grid's squares."""
+_JOINED_S, _PAID_S = 20, 120
+"""Rows of a track that lie so far apart are joined by a straight line, if the later one has paid
+for most of the gap or for `_PAID_S`. If not, its vessel was out of sight in between."""
 
 
 class BatchId(NamedTuple):
@@ -35,36 +36,6 @@ class BatchId(NamedTuple):
         return cls((fold.stream, fold.position), fold.call, fold.piece is None)
 
 
-class Tracks:
-    def __init__(self) -> None:
-        self._tracks: dict[int, tuple[float, complex]] = {}
-        """The time and place of each one's last row."""
-
-    def ways(self, seen: model.Seen) -> tuple[Places, NDArray[np.bool_]]:
-        """What each row's vessel has sailed in its seconds, and whether it was under way."""
-        batch, seconds = seen.batch, np.asarray(seen.batch.seconds)
-        velocities = batch.vx + 1j * batch.vy
-        ways, sails = velocities * seconds, seen.is_traffic & (abs(velocities) >= KNOT_M_S)
-        if batch.track is None:
-            return ways, sails
-        reports = zip(batch.t.tolist(), (batch.x + 1j * batch.y).tolist(), strict=True)
-        tracks = zip(batch.track.tolist(), reports, strict=True)
-        if len(self._tracks) > _MOST_TRACKS:
-            self._tracks = dict([*self._tracks.items()][_MOST_TRACKS // 2 :])
-        if seconds.max(initial=0) < 0.9 * _JOINED_S[0]:
-            self._tracks.update(tracks)
-            return ways, sails
-        for row, (track, (t, place)) in enumerate(tracks):
-            then, there = self._tracks.pop(track, (math.inf, 0))
-            self._tracks[track], gap_s = (t, place), t - then
-            is_paid = _JOINED_S[0] <= gap_s <= _JOINED_S[1] and seconds[row] >= 0.9 * min(
-                gap_s, _PAID_S
-            )
-            if is_paid and abs(way := place - there) < _FASTEST_M_S * gap_s:
-                ways[row], sails[row] = way, abs(way) >= KNOT_M_S * gap_s
-        return ways, sails
-
-
 class OpenTally:
     def __init__(self, grid: Grid, tally: Tally) -> None:
         self._grid, self._label = grid, tally.label
@@ -72,8 +43,8 @@ class OpenTally:
         self._runs = [*tally.label.positions], [*tally.label.calls]
         self.days = dict(tally.label.days)
         self._rasters = {(its.day, its.kind): OpenRaster.of(grid, its) for its in tally.rasters}
-        self._box: NDArray[np.float64] | None = None
-        self._guessed_t = -math.inf
+        self._beside = np.zeros(grid.size, bool)
+        """The squares near the traffic of callers that say nothing."""
 
     @property
     def is_full(self) -> bool:
@@ -101,8 +72,8 @@ class OpenTally:
             runs[-1:] = united([*runs[-1:], new])
         self._rows += rows
 
-    def add(self, seen: model.Seen, tracks: Tracks) -> None:
-        ways, sails = tracks.ways(seen)
+    def add(self, seen: model.Seen) -> None:
+        ways, sails = _ways(seen)
         batch, days = seen.batch, dict[int, int]()
         kind = _kind(batch.watch)
         places, seconds = batch.x + 1j * batch.y, np.asarray(batch.seconds)
@@ -114,15 +85,15 @@ class OpenTally:
                 )
                 self._raster(day, kind).doubt(places[at], batch.t[at], leeway)
             self._raster(day, kind).sail(places[at], ways[at], seconds[at])
-        water, duty, spans = self._watched(seen)
-        for from_t, until_t in spans:
-            for day in range(self._grid.day(max(from_t, 0)), self._grid.day(until_t) + 1):
-                part = max(from_t, self._grid.start(day)), min(until_t, self._grid.start(day + 1))
-                if part[0] < part[1]:
-                    days.setdefault(day, 0)
-                    if not (batch.watch or seen.moves):
-                        self._raster(day, kind).watch_as_before(water[0])
-                    self._raster(day, kind).watch(water, duty, *part)
+        parts = [part for span in seen.added.spans for part in _days_of(self._grid, *span)]
+        water, duty = self._watched(seen, places[sails], len({day for day, *_ in parts}))
+        for day, from_t, until_t in parts:
+            days.setdefault(day, 0)
+            if not (batch.watch or seen.moves):
+                self._raster(day, kind).watch_as_before(water[0])
+            elif batch.watch and kind > Kind.GUESSED:
+                self._raster(day, kind).mark(water[0], model.source_number(batch.watch.source))
+            self._raster(day, kind).watch(water, duty, from_t, until_t)
         for day, rows in days.items():
             had = self.days.get(day, (0, 0))
             self.days[day] = had[0] + 1, had[1] + rows
@@ -133,32 +104,53 @@ class OpenTally:
         return self._rasters[day, kind]
 
     def _watched(
-        self, seen: model.Seen
-    ) -> tuple[Cover, Floats | float, tuple[tuple[float, float], ...]]:
-        batch, (spans, squares) = seen.batch, seen.added
-        if batch.watch is None:
-            return self._guessed_water(batch, seen.moves), 1, self._guessed_spans(batch, spans)
-        if isinstance(water := batch.watch.water, Squares):
-            centres, seconds = squares or (np.zeros(0, complex), np.zeros(0))
-            shares = seconds / max(batch.watch.seconds, 1e-9)
-            return *_of_squares(self._grid, centres[shares > 0], shares[shares > 0]), spans
-        return grids.watched(self._grid, water), 1, spans
+        self, seen: model.Seen, traffic: Places, days: int
+    ) -> tuple[Cover, Floats | float]:
+        if (watch := seen.batch.watch) is None:
+            if len(at := self._guessed_water(seen, traffic)) * days > _MOST_GRIDS * self._grid.size:
+                at = np.unique(self._grid.squares(traffic)[0])
+            return (at, np.ones(len(at))), 1
+        if isinstance(watch.water, Squares):
+            centres, seconds = seen.added.squares or (np.zeros(0, complex), np.zeros(0))
+            shares = seconds / max(watch.seconds, 1e-9)
+            return _of_squares(self._grid, centres[shares > 0], shares[shares > 0])
+        return grids.watched(self._grid, watch.water), 1
 
-    def _guessed_water(self, batch: Batch, moves: bool) -> Cover:
-        """The box around its rows. If its sensor stands still, that is around all so far."""
-        box = np.array([-batch.x.min(), -batch.y.min(), batch.x.max(), batch.y.max()])
-        self._box = box = box if moves or self._box is None else np.maximum(box, self._box)
-        at, _ = self._grid.within(*(box * (-1, -1, 1, 1)))
-        return at, np.ones(len(at))
+    def _guessed_water(self, seen: model.Seen, traffic: Places) -> Ints:
+        """As on the map, a box too large for one sensor is watched only near its traffic."""
+        grid, batch, (west, south, east, north) = self._grid, seen.batch, seen.added.box
+        if seen.moves:
+            return grid.within(batch.x.min(), batch.y.min(), batch.x.max(), batch.y.max())[0]
+        at, _ = grid.within(west, south, east - 1, north - 1)
+        if max(east - west, north - south) <= model.SIGHT_M:
+            return at
+        steps = np.arange(-SQUARE_M, SQUARE_M + 1, min(grid.square_m, SQUARE_M))
+        near, _ = grid.squares((traffic[:, None] + (steps + 1j * steps[:, None]).ravel()).ravel())
+        self._beside[near] = True
+        return at[self._beside[at]]
 
-    def _guessed_spans(
-        self, batch: Batch, spans: tuple[tuple[float, float], ...]
-    ) -> tuple[tuple[float, float], ...]:
-        """The learner's leave out the time that another sensor of the craft has watched too."""
-        first_t, last_t = batch.t.min() - np.asarray(batch.seconds).min(), float(batch.t.max())
-        own = max(float(first_t), self._guessed_t), last_t
-        self._guessed_t = max(self._guessed_t, last_t)
-        return (own,) if own[1] - own[0] > 2 * sum(b - a for a, b in spans) else spans
+
+def _ways(seen: model.Seen) -> tuple[Places, NDArray[np.bool_]]:
+    """What each row's vessel has sailed in its seconds, and whether it was under way."""
+    batch, seconds = seen.batch, np.asarray(seen.batch.seconds)
+    velocity = batch.vx + 1j * batch.vy
+    ways, sails = velocity * seconds, seen.is_traffic & (abs(velocity) >= KNOT_M_S)
+    if batch.track is None or seen.earlier is None:
+        return ways, sails
+    gap_s, x, y, vx, vy = seen.earlier.T
+    way, was = batch.x - x + 1j * (batch.y - y), vx + 1j * vy
+    is_joined = (gap_s >= _JOINED_S) & (seconds >= 0.9 * np.minimum(gap_s, _PAID_S))
+    # A track takes in a jump of some hundred metres, which its velocities must also explain.
+    off_m = abs(way - (was + velocity) / 2 * gap_s)
+    is_joined &= off_m < np.maximum(abs(was), abs(velocity)) * gap_s + model.NOISE_M
+    return np.where(is_joined, way, ways), np.where(is_joined, abs(way) >= KNOT_M_S * gap_s, sails)
+
+
+def _days_of(grid: Grid, from_t: float, until_t: float) -> Iterator[tuple[int, float, float]]:
+    for day in range(grid.day(max(from_t, 0)), grid.day(until_t) + 1):
+        part = max(from_t, grid.start(day)), min(until_t, grid.start(day + 1))
+        if part[0] < part[1]:
+            yield day, *part
 
 
 def _kind(watch: Watch | None) -> Kind:

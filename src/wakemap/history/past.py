@@ -65,7 +65,7 @@ class Past:
         for days in periods:
             total = Total(np.zeros(whole.sums.shape), np.zeros(len(at)))
             for day in filter(self._keys.__contains__, days):
-                rows = self._table(day).take(at, axis=0)
+                rows = place.of_day(self._table(day).take(at, axis=0))
                 np.add(total.sums, rows, out=total.sums)
                 last_t = rows[:, LAST_S].astype(float).round() + self._grid.start(day)
                 np.copyto(total.last_t, last_t, where=rows[:, HOURS] > 0)
@@ -91,7 +91,7 @@ class Past:
             self._table(day)
 
     def _path(self, day: int) -> Path:
-        return self._folder / f"{day}-{self._keys[day]:x}.4"
+        return self._folder / f"{day}-{self._keys[day]:x}.5"
 
     def _table(self, day: int) -> Table:
         shape = self._grid.size, tables.COLUMNS

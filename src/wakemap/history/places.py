@@ -15,7 +15,7 @@ from wakemap import gis
 from wakemap.area import Floats
 from wakemap.history.grid import Grid, Ints
 from wakemap.history.rasters import SECONDS, WATCHED, WAYS
-from wakemap.history.tables import CHANCE, GUESSED, HIGH, HOURS, LOW, REACHED, Table
+from wakemap.history.tables import CHANCE, GUESSED, HIGH, HOURS, LAST_S, LOW, REACHED, SPAN, Table
 
 _PROBES = 8
 """Across a square."""
@@ -75,11 +75,13 @@ class _Watch(NamedTuple):
     def of(cls, shares: Any, sums: Floats) -> "_Watch":
         """`shares` has each square's share of the place."""
         seen = shares @ (sums[:, HOURS] > 0).astype(float)
-        reached = shares @ (sums[:, REACHED] / sums[:, HOURS].clip(1e-12))
-        columns = [HOURS, CHANCE, GUESSED, SECONDS, LOW, HIGH]
-        hours, chance, guessed, seconds, *others = (shares @ sums).T[columns]
-        means = hours / np.maximum(seen, 1e-12), chance / np.maximum(hours, 1e-12)
-        fewer, more = np.add(others, 1e-12) / (seconds + 1e-12)
+        reached = shares @ (sums[:, REACHED] / sums[:, SPAN].clip(1e-12))
+        columns = [HOURS, CHANCE, GUESSED, SECONDS, LOW]
+        hours, chance, guessed, seconds, low = (shares @ sums).T[columns]
+        span = shares @ (sums[:, SPAN] * (sums[:, HOURS] > 0))
+        high = shares @ (sums[:, HIGH] * sums[:, SPAN] / sums[:, HOURS].clip(1e-12))
+        means = span / np.maximum(seen, 1e-12), chance / np.maximum(hours, 1e-12)
+        fewer, more = np.add([low, high], 1e-12) / (seconds + 1e-12)
         share, touched = np.minimum(np.round([reached, seen], 6), 1)
         return cls(share, touched, *means, fewer, more, guessed / (seconds + 1e-12))
 
@@ -116,9 +118,20 @@ class _Watch(NamedTuple):
         }
 
 
-def _hourly(sums: Floats) -> Floats:
-    """The layers of traffic, in an hour."""
-    return np.asarray(sums[:, :WATCHED] / sums[:, HOURS, None].clip(1e-9))
+def _of_day(shares: Floats, rows: Table) -> Table:
+    """Gives all squares the hours of their place. A stated watch's traffic keeps its rate, and any
+    other its number."""
+    hours = rows[:, HOURS]
+    mean = shares @ hours / np.maximum(shares @ (hours > 0), 1e-12)
+    span = hours[(shares > 0) & (rows[:, SECONDS] > 0)].max(initial=float(mean))
+    longer = span * (hours > 0) / hours.clip(1e-12)
+    guessed = (rows[:, GUESSED] / rows[:, SECONDS].clip(1e-12)).clip(max=1)
+    scale = np.minimum(longer, longer + guessed * (1 - longer))
+    new = rows * scale[:, None]
+    new[:, [HOURS, REACHED, HIGH]] = rows[:, [HOURS, REACHED, HIGH]] * longer[:, None]
+    new[:, CHANCE] = longer * ((hours + rows[:, CHANCE]) * scale - hours).clip(0)
+    new[:, [WATCHED, LAST_S]], new[:, SPAN] = rows[:, [WATCHED, LAST_S]], span
+    return new.astype(np.float32)
 
 
 class GateLine:
@@ -151,13 +164,13 @@ class GateLine:
         self._shares = used[0].sum(axis=0) / line.length
 
     def of_day(self, rows: Table) -> Table:
-        return rows
+        return _of_day(self._shares, rows)
 
     def figures(self, total: Total) -> dict[str, Any]:
         watch = _Watch.of(self._shares, total.sums)
-        rates, *moved = (self._weights @ _hourly(total.sums)[:, :SECONDS].ravel()).T
-        passages = self._weights[:, 0] @ total.sums[:, :SECONDS].ravel()
-        doubts = np.abs(moved).sum(axis=0), passages, watch.hourly
+        passages, *moved = (self._weights @ total.sums[:, :SECONDS].ravel()).T
+        rates = passages * watch.hourly
+        doubts = np.abs(moved).sum(axis=0) * watch.hourly, passages, watch.hourly
         low, high, causes = watch.margins(_OF_GATES, rates, *doubts)
         sides = "rightward", "leftward"
         return watch.fields(self._shares, total) | {
@@ -179,11 +192,11 @@ class ZoneWater:
         self._shares = self._inside * grid.square_m**2 / polygon.area
 
     def of_day(self, rows: Table) -> Table:
-        return rows
+        return _of_day(self._shares, rows)
 
     def figures(self, total: Total) -> dict[str, Any]:
         sums, watch = total.sums, _Watch.of(self._shares, total.sums)
-        vessels = sums[:, SECONDS] / 3600 / sums[:, HOURS].clip(1e-9)
+        vessels = sums[:, SECONDS] / 3600 * watch.hourly
         value, within = self._inside @ vessels, self._inside @ sums
         passages = within[:SECONDS].sum() / _DETOUR / self._across_m
         doubts = self._rim @ vessels, passages, _one_passage(self._across_m) * watch.hourly

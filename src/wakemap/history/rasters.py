@@ -54,7 +54,8 @@ class Raster(NamedTuple):
     hours: NDArray[np.uint32]
     """Of each square: a bit for each hour of the day in which it was watched."""
     busy: NDArray[np.uint32]
-    """If that was guessed: likewise for the hours in which it had traffic."""
+    """If that was guessed: likewise for the hours in which it had traffic. In a file's raster:
+    the union of the marks of the sources that watched it."""
 
 
 class PackedRaster(Struct, frozen=True, array_like=True):
@@ -118,6 +119,11 @@ class OpenRaster:
         at, inside = self._grid.squares(places)
         self._busy.append((at, np.exp2((t[inside] - self._start) // 3600).astype(np.uint32)))
         self._leeway += leeway
+
+    def mark(self, squares: Ints, source: int) -> None:
+        """Of a file. Each mark has half of the bits, so that two different ones have more."""
+        half = source >> 1 & 0xFFFF
+        self._busy.append((squares, np.array(half << 16 | half ^ 0xFFFF, np.uint32)))
 
     def watch(self, water: Cover, duty: Floats | float, from_t: float, until_t: float) -> None:
         """`duty` is the share of that time for which each square was watched."""

@@ -22,7 +22,7 @@ from msgspec import msgpack
 from wakemap import model
 from wakemap.history import summaries
 from wakemap.history.grid import Grid
-from wakemap.history.open_tally import BatchId, OpenTally, Tracks
+from wakemap.history.open_tally import BatchId, OpenTally
 from wakemap.history.tally import Label, Position, Tally, name_of
 from wakemap.replication import Fold, owner
 
@@ -49,7 +49,6 @@ class Recorder:
         self._open: dict[bool, OpenTally] = {}
         """By whether it is of guests."""
         self._reached: Position = 0, 0
-        self._tracks = Tracks()
         self._drafts: list[bytes] | None = None
         if _OPEN in records:
             kept = msgpack.decode(records[_OPEN], type=tuple[Position, dict[bool, Tally]])
@@ -110,7 +109,7 @@ class Recorder:
         self._drafts = None
         tally.count(place, rows)
         if seen:
-            tally.add(seen, self._tracks)
+            tally.add(seen)
 
     def seal(self) -> None:
         """All that are open."""

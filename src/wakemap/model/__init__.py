@@ -38,11 +38,14 @@ from wakemap.model.publish.water import (
     owned_water,
     watched_hours,
 )
+from wakemap.model.settings.present import NOISE_M, SIGHT_M
 
 __all__ = [
     "AIS",
     "MIGRATED",
     "NINTHS",
+    "NOISE_M",
+    "SIGHT_M",
     "Candidates",
     "FleetMap",
     "FleetTime",
