@@ -25,7 +25,7 @@ from wakemap.model.publish.body import (
     shape,
 )
 from wakemap.model.publish.fleet_time import FleetTime
-from wakemap.model.publish.gossip import only_counted, publish
+from wakemap.model.publish.gossip import lacks_s, only_counted, publish
 from wakemap.model.publish.stated import in_water
 from wakemap.model.publish.stays import AIS, MIGRATED, is_file, source_number
 from wakemap.model.publish.water import (
@@ -72,6 +72,7 @@ __all__ = [
     "in_water",
     "is_assumed_to_move",
     "is_file",
+    "lacks_s",
     "last_water",
     "margins",
     "measurements",

@@ -19,7 +19,9 @@ def codec_of(
     def time(body: bytes) -> int:
         return model.progress([body])[0]
 
-    return Codec(model.diff, model.patch, open_roster, model.measurements, mend, time)
+    return Codec(
+        model.diff, model.patch, open_roster, model.measurements, mend, time, model.lacks_s
+    )
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:
