@@ -141,6 +141,41 @@ def test_parquet_that_cannot_be_read_says_why(tmp_path, monkeypatch):
         read_file(path)
 
 
+class Wkb(pyarrow.ExtensionType):
+    def __init__(self, crs):
+        self._crs = crs
+        super().__init__(pyarrow.binary(), "geoarrow.wkb")
+
+    def __arrow_ext_serialize__(self):
+        return json.dumps({"crs": self._crs}).encode()
+
+    @classmethod
+    def __arrow_ext_deserialize__(cls, _, text):
+        return cls(json.loads(text)["crs"])
+
+
+@pytest.mark.parametrize("crs", ["EPSG:32630", "srid:32630", pyproj.CRS(32630).to_json_dict()])
+def test_the_system_of_parquets_own_geometry_type_is_heeded(tmp_path, crs):
+    to_utm = pyproj.Transformer.from_crs(4326, 32630, always_xy=True)
+    points = shapely.to_wkb(shapely.points(*to_utm.transform(FRAME.lon, FRAME.lat)))
+    shapes = Wkb(crs).wrap_array(pyarrow.array(points, pyarrow.binary()))
+    assert_the_frame(read_file(cadastre(tmp_path / "a", geometry=shapes)))
+
+
+def test_parquet_goes_by_its_bytes_and_types_and_not_by_names(tmp_path):
+    zoned = pyarrow.array(DATES).cast(pyarrow.timestamp("ms", "Nowhere/Known"))
+    assert_the_frame(read_file(cadastre(tmp_path / "a.parquet.gz", WKB, base_date_time=zoned)))
+    table = pyarrow.table(FRAME.drop(columns="mmsi"))
+    ids = pyarrow.array([int(its).to_bytes(16) for its in FRAME.mmsi], pyarrow.uuid())
+    parquet.write_table(table.append_column("track_id", ids), path := tmp_path / "b")
+    assert len({*read_file(path).reports.track}) == FRAME.mmsi.nunique()
+    parquet.write_table(table.append_column("UserID", [FRAME.mmsi.to_numpy("f4")]), path)
+    with pytest.raises(SourceError, match="lost digits"):
+        read_file(path)
+    with pytest.raises(SourceError, match="is a folder"):
+        read_file(tmp_path)
+
+
 def geojson():
     features = [
         {"geometry": {"coordinates": [row.pop("lon"), row.pop("lat")]}, "properties": row}

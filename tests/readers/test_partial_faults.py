@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from passages import Fleet
-from readers.sentences import T, framed, vdm
+from readers.sentences import T, framed, tagged, vdm
 from readers.spool import Spool
 from readers.test_coarse_tracks import bare, misses
 from readers.traffic import as_file, as_pipe, lines_of, sailing
@@ -211,3 +211,40 @@ def test_vessels_that_are_silent_for_an_hour_at_their_berths_show_no_leap_of_the
     later = frame[frame.time > frame.time.min()].assign(time=lambda its: its.time + 3660)
     reading = as_file(tmp_path, pd.concat([berths, later]))
     assert (len(reading.reports), reading.skipped.notes) == (len(frame), {})
+
+
+def test_times_that_lie_a_thousand_times_too_close_are_refused(tmp_path):
+    frame = sailing([90, 180, 300], for_s=1200)
+    with pytest.raises(SourceError, match="too close together"):
+        as_file(tmp_path, frame.assign(time=T + (frame.time - T) / 1000))
+
+
+@pytest.mark.parametrize("turn", [0, 180])
+def test_one_ferrys_hour_at_a_pier_is_no_daylight_saving(tmp_path, turn):
+    frame = sailing([90], for_s=600)
+    late = frame.time >= T + 300
+    frame.loc[late, "time"] += 3600
+    if turn:  # It leaves as it came, and the times name no zone.
+        frame.loc[late, "lon"] = 2 * frame.lon[~late].iloc[-1] - frame.lon[late]
+        frame.loc[late, ["cog", "sog"]] = 270, frame.sog.iloc[0] / 3
+        frame.loc[late, "lon"] = (frame.lon[late] + 2 * frame.lon[~late].iloc[-1]) / 3
+        frame["time"] = pd.to_datetime(frame.time, unit="s")
+    assert len(as_file(tmp_path, frame).reports) == len(frame)
+
+
+def test_ferries_that_are_unheard_at_their_top_speed_are_not_refused(tmp_path):
+    lines = ["track,t,x,y,vx,vy"]
+    for ferry in range(4):
+        fixes = [(0, 0, 5), (65, 680, 5)]
+        for hop in range(1000, 9000, 1000):  # Here it is heard while it gathers speed.
+            fixes += [(hop, hop, 4), (hop + 65, hop + 455, 10)]
+        lines += [f"{ferry},{T + 50 * ferry + s},{x},{900 * ferry},{v},0" for s, x, v in fixes]
+    (path := tmp_path / "a.csv").write_text("\n".join(lines))
+    assert len(read_file(path).reports) == len(lines) - 1
+
+
+def test_sentences_without_a_payload_are_no_damage(tmp_path):
+    reports = (tagged(vdm(mmsi=367000001 + at, speed=0), T + at) for at in range(30))
+    empty = framed("AIVDM,1,1,,B,,0").replace("$", "!")
+    (path := tmp_path / "a.nmea").write_text("".join(f"{its}\n{empty}\n" for its in reports))
+    assert len(read_file(path).reports) == 30

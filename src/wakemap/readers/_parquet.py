@@ -4,6 +4,7 @@ import io
 import json
 from collections.abc import Iterator
 from typing import IO, Any
+from uuid import UUID
 
 import numpy as np
 import pyproj
@@ -17,6 +18,8 @@ MAGIC = b"PAR1"
 _ROWS_AT_ONCE = 10_000
 _SHAPES = "geometry", "geom"
 """Without GeoParquet's metadata, a column of bytes by such a name is taken for WKB in degrees."""
+_UUIDS = "extension<arrow.uuid>", "fixed_size_binary[16]"
+_WHOLE_IN_FLOAT32 = 1 << 24
 
 
 def blocks(data: IO[bytes]) -> Iterator[Block]:
@@ -29,25 +32,24 @@ def blocks(data: IO[bytes]) -> Iterator[Block]:
         ) from None
     try:
         file, first = parquet.ParquetFile(data), 1
-        geo = json.loads((file.metadata.metadata or {}).get(b"geo", "{}"))
-        shapes, kinds = geo.get("columns", {}), {its.name: its.type for its in file.schema_arrow}
+        shapes, kinds = _shapes(file), {its.name: its.type for its in file.schema_arrow}
         plain = [
             n for n, kind in kinds.items() if _is_plain(kind, pyarrow.types) and n not in shapes
         ]
-        unsaid = (
-            name for name in kinds if name.lower() in _SHAPES and "binary" in str(kinds[name])
-        )
-        shape, fields = geo.get("primary_column") or next(unsaid, None), _header.match(plain, {})
-        for name in (plain[at] for at in fields.get("track", ())):
-            if pyarrow.types.is_float32(kinds[name]) and "mmsi" in name.lower():
-                raise SourceError(
-                    f"column {name!r} has floats of 32 bits, so its ids have lost digits, and many "
-                    "vessels share one. Save the table again with that column as whole numbers"
-                )
+        shape, fields = next(iter(shapes), None), _header.match(plain, {})
+        ids = (plain[at] for at in fields.get("track", ()))
+        rounded = [name for name in ids if pyarrow.types.is_float32(kinds[name])]
         for rows in file.iter_batches(_ROWS_AT_ONCE):
-            columns = {name: _in_one_line(rows[name]) for name in plain}
+            for name in rounded:
+                if np.any(rows[name].to_numpy(zero_copy_only=False) > _WHOLE_IN_FLOAT32):
+                    raise SourceError(
+                        f"column {name!r} has floats of 32 bits, so its ids have lost digits, and "
+                        "many vessels share one. Save the table again with that column as whole "
+                        "numbers"
+                    )
+            columns = {name: _for_a_line(rows[name]) for name in plain}
             if shape and "lon" not in fields:
-                columns |= _degrees(rows[shape], shapes.get(shape, {"encoding": "WKB"}))
+                columns |= _degrees(rows[shape], shapes[shape])
             csv.write_csv(
                 pyarrow.table(columns),
                 text := io.BytesIO(),
@@ -61,14 +63,43 @@ def blocks(data: IO[bytes]) -> Iterator[Block]:
         raise SourceError(f"the Parquet file is damaged or cut short ({error})") from error
 
 
+def _shapes(file: Any) -> dict[str, dict[str, Any]]:
+    """The columns of geometries, the primary one first, each as GeoParquet would describe it."""
+    metadata, found = file.metadata.metadata or {}, dict[str, dict[str, Any]]()
+    for column in file.schema:
+        kind = json.loads(column.logical_type.to_json())
+        if kind["Type"] in ("Geometry", "Geography"):
+            scheme, _, name = (crs := kind.get("crs", "")).partition(":")
+            if scheme == "srid":
+                crs = f"EPSG:{name}" * (name != "0")
+            elif scheme == "projjson":
+                crs = metadata[name.encode()].decode()
+            found[column.name] = {"encoding": "WKB", "crs": crs}
+    for its in file.schema_arrow:
+        about = its.metadata or {}
+        is_wkb = about.get(b"ARROW:extension:name") == b"geoarrow.wkb"
+        if is_wkb or (its.name.lower() in _SHAPES and "binary" in str(its.type)):
+            stated = json.loads(about.get(b"ARROW:extension:metadata") or "{}")
+            found.setdefault(its.name, {"encoding": "WKB", "crs": stated.get("crs")})
+    geo = json.loads(metadata.get(b"geo", "{}"))
+    found |= geo.get("columns", {})
+    return dict(sorted(found.items(), key=lambda its: its[0] != geo.get("primary_column")))
+
+
 def _is_plain(kind: Any, types: Any) -> bool:
-    return not (types.is_nested(kind) or "binary" in str(kind) or "extension" in str(kind))
+    is_opaque = types.is_nested(kind) or "binary" in str(kind) or "extension" in str(kind)
+    return str(kind) in _UUIDS or not is_opaque
 
 
-def _in_one_line(column: Any) -> Any:
-    from pyarrow import compute
+def _for_a_line(column: Any) -> Any:
+    from pyarrow import compute, timestamp
 
-    if "string" not in str(column.type):
+    if str(kind := column.type) in _UUIDS:
+        ids = getattr(column, "storage", column).to_pylist()
+        return [its and str(UUID(bytes=its)) for its in ids]
+    if getattr(kind, "tz", None):  # Writing it in its zone would take the system's files of zones.
+        return compute.strftime(column.cast(timestamp(kind.unit)), "%Y-%m-%d %H:%M:%SZ")
+    if "string" not in str(kind):
         return column
     return compute.replace_substring_regex(column.cast("string"), r"[\r\n]", " ")
 

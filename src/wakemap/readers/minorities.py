@@ -45,11 +45,14 @@ def wrong_vessels(legs: Legs, has_own_times: bool, is_whole: bool) -> str:
     """What is wrong, if the positions of many vessels contradict their velocities.
 
     Those that sail on are the best witnesses. A small source, or one of brief tracks, may have only
-    single legs, which a turn can spoil. A source that is not `is_whole` may yet show more."""
+    single legs, which a turn or a ferry's hop can spoil, so those prove nothing against many that
+    are right. A source that is not `is_whole` may yet show more."""
     sailed = legs[legs["sailed"]]
     trials = [(sailed, 1 / 4)] * is_whole
-    if len(sailed) < _MANY_LEGS:
-        trials.append((legs[legs["straight"] & (abs(legs["said"]) > UNDER_WAY_M_S[0])], 1 / 2))
+    under_way = legs[abs(legs["said"]) > UNDER_WAY_M_S[0]]
+    is_borne_out = len(under_way) >= _MANY_LEGS and _are_off(under_way, has_own_times).mean() < 0.2
+    if len(sailed) < _MANY_LEGS and not is_borne_out:
+        trials.append((under_way[under_way["straight"]], 1 / 2))
     for its, most in trials:
         is_off = _are_off(its, has_own_times)
         vessel = np.unique(its["vessel"], return_inverse=True)[1]

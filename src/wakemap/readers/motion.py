@@ -33,6 +33,7 @@ are seamless, and the source's only ones."""
 _SUMMER = (
     "clock leaps by an hour while the vessels sail on, as local time does for daylight saving."
 )
+_FLYING = 50
 _OFF_DEG = 5.0
 _MISTAKES: dict[str, Callable[[Any], Any]] = {
     "East and north are swapped: vx is east, and a course runs clockwise from north.": (
@@ -60,6 +61,16 @@ def _steps_of(by_s: float, reports: Reports, order: Any) -> tuple[Any, Fix, Floa
     return at, a, true_s, under_way, under_way & (miss_m < LEG_M + 0.3 * abs(said * true_s))
 
 
+def _sailed_and_flown(r: Reports, ways: Any) -> Floats:
+    """How many steps are of vessels that get anywhere; and of those that get there in no time."""
+    vessel = np.cumsum(is_new := np.diff(np.asarray(r.track)) != 0)
+    due = np.nan_to_num((r.vx + 1j * r.vy)[1:]) * np.diff(r.t)
+    along_m = (ways * np.exp(-1j * np.angle(due))).real * (due != 0)
+    steps, made_m, due_m = (np.bincount(vessel, its * ~is_new) for its in (1, along_m, abs(due)))
+    has_sailed = abs(made_m) > 5 * LEG_M
+    return np.array([steps @ has_sailed, steps @ (has_sailed & (made_m > _FLYING * due_m))])
+
+
 class Motion:
     """`unit` is what the speeds are taken to be in, if an option can change that. A `doubt` about
     the times is a refusal, unless the legs bear them out."""
@@ -70,7 +81,10 @@ class Motion:
         doubt: str = "",
         is_table: bool = False,
         is_live: bool = False,
+        is_utc: bool = False,
     ) -> None:
+        self._is_utc = is_utc
+        """Whether the times say so. It then takes several vessels to show daylight saving."""
         self._unit, self._doubt, self._is_table, self._is_live = unit, doubt, is_table, is_live
         self._way_out = " Give --positions-only to go by the positions." * is_table
         self._fixes: list[Reports] = []
@@ -81,6 +95,7 @@ class Motion:
         self._short = np.zeros(0, legs.LEG)
         self.strays = strays.Strays()
         self._moves = self._timeless_moves = 0
+        self._steps = np.zeros(2)
         self._has_24_hours = self._has_12_hours = False
         """Whether a time is not from 1:00 to 12:59; and whether a vessel sails on through 13:00."""
         self._hours, self._leaps = Counter[float](), Counter[float]()
@@ -116,10 +131,11 @@ class Motion:
             return
         self._add_hours(reports)
         r = legs.by_vessel(reports)
-        moved = np.hypot(*Fix.of(r[1:]).moved_m(Fix.of(r[:-1]))) > LEG_M
+        moved = abs(ways := np.dot([1, 1j], Fix.of(r[1:]).moved_m(Fix.of(r[:-1])))) > LEG_M
         moved &= (np.diff(np.asarray(r.track)) == 0) & ~(np.hypot(r.vx, r.vy)[1:] <= 0.1)
         self._moves += int(moved.sum())
         self._timeless_moves += int((moved & (np.diff(r.t) == 0)).sum())
+        self._steps += _sailed_and_flown(r, ways)
         if not np.isnan(reports.vx[0]):
             self._fixes.append(legs.fixes(r))
         if sum(map(len, self._fixes)) >= _FIXES_AT_ONCE:
@@ -175,6 +191,8 @@ class Motion:
         steps_s = np.pad(np.where(np.diff(track[order]), np.nan, dt), 1, constant_values=np.nan)
         for step_s in steps_s[at], steps_s[at + 2]:
             leaps &= (abs(step_s) < LEG_S[1]) & (abs(true_s - step_s) <= abs(step_s))
+        b = Fix.of(reports[order[at + 1]])  # A ferry that has lain at a pier leaves another way.
+        leaps &= np.hypot(b.vx - a.vx, b.vy - a.vy) < a.speed / 2
         self._seamless.update(hour[leaps].tolist())
         others = reports[~np.isin(track, track[order[at]])] if leaps.any() else reports[:0]
         for t in a.t[leaps][:_MANY_LEGS].tolist():
@@ -190,14 +208,13 @@ class Motion:
             )
         has_short_legs = len(self._legs) > self._leaps.total()
         for hour, leaps in self._leaps.items():
-            is_lone = (
-                leaps == self._leaps.total() and self._seamless[hour] > self._crossing[hour] == 0
-            )
+            is_lone = leaps == self._leaps.total() and not self._crossing[hour]
+            is_lone &= self._seamless[hour] > self._is_utc
             is_shown = has_short_legs and (leaps >= _LEAPS_TO_REFUSE or is_lone)
             if is_shown and 2 * leaps > self._hours[hour]:
                 when = np.datetime64(int(hour), "h").astype("datetime64[m]")
                 raise SourceError(f"at {when} the {_SUMMER} Write each time with its offset")
-        if 2 * self._leaps.total() > self._hours.total():
+        if 2 * self._leaps.total() > self._hours.total() and not self._is_utc:
             cure = "Its times are taken for UTC: write each with its offset."
             skipped.notes["summer"] = f"The {_SUMMER} {cure}"
 
@@ -212,6 +229,11 @@ class Motion:
             if not len(self._legs):
                 raise SourceError(f"the vessels {cause}, or several share an id")
             skipped.notes["clock"] = f"Vessels {cause}."
+        if self._steps[1] > max(_MANY_LEGS, 0.75 * self._steps[0]) and not self.is_borne_out:
+            raise SourceError(
+                f"the vessels get on over {_FLYING} times as fast as their speeds say, so the times"
+                " lie too close together. Were seconds taken for milliseconds?"
+            )
         for by_ais in False, True:
             self._check_legs(self._legs[self._legs["ais"] == by_ais])
         if self._partial_fault:

@@ -210,6 +210,8 @@ class Decoder:
         return None
 
     def _assemble(self, part: AISSentence) -> AISSentence | None:
+        if not part.payload and part.frag_cnt == 1:  # Some receivers write these between reports.
+            raise Skip(NO_REPORT)
         if not (_ARMOURED.fullmatch(part.payload) or (part.frag_num > 1 and not part.payload)):
             raise Skip(DAMAGED)
         if part.frag_cnt == 1:

@@ -116,8 +116,10 @@ class Table:
         self._time_format = options.time_format or self._find_time_format(self._times(first))
         if is_live and np.isnan(_times.parse(self._times(first), self._time_format)).all():
             raise Unsettled(header.line, len(first.lines))
-        is_absolute = self._time_format in _times.UNIX_UNITS
-        if (zone := header.zone()) and not (is_absolute or any(map(_times.has_zone, sample["t"]))):
+        self.is_utc = self._time_format in _times.UNIX_UNITS or any(
+            map(_times.has_zone, sample["t"])
+        )
+        if (zone := header.zone()) and not self.is_utc:
             raise SourceError(
                 f"{zone} tells of a time zone, but the times have no offset: write each with its "
                 "offset, as 2024-01-31T12:00:00-07:00. If they are in UTC, name their column `utc`"
