@@ -154,6 +154,7 @@ def test_each_export_has_the_density_of_each_period(harbour, tmp_path):
     assert len(json.loads((tmp_path / "days.geojson").read_text())["features"]) == len(cells)
     with netCDF4.Dataset(tmp_path / "days.nc") as file:
         assert file["density"][:].count(axis=(1, 2)).tolist() == [len(cells) // 2] * 2 + [0]
+        assert "WGS 84" in file[file["density"].grid_mapping].crs_wkt
 
 
 def test_a_bad_question_is_told_its_cause(harbour):

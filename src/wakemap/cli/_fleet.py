@@ -1,7 +1,7 @@
 """Options that describe a fleet."""
 
 import re
-from zoneinfo import available_timezones
+from importlib import resources
 
 import click
 
@@ -26,7 +26,8 @@ stations = count("--shore", 0, 100, "How many shore stations, which take no batc
 def _zone_named(_: click.Context, __: click.Parameter, text: str | None) -> str | None:
     if text is None:
         return None
-    zones = {name.lower(): name for name in available_timezones() - {"localtime", "Factory"}}
+    known = resources.files("tzdata").joinpath("zones").read_text().split()
+    zones = {name.lower(): name for name in known if name != "Factory"}
     if (given := text.strip().lower().replace(" ", "_")) in zones:
         return zones[given]
     if offset := re.fullmatch(r"(?:gmt|utc)?([+-])0?(\d+)(?::00)?", given.replace("_", "")):

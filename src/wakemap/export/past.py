@@ -91,6 +91,7 @@ class PastDensity:
 
     def write_netcdf(self, path: Path) -> None:
         import netCDF4  # An extra.
+        import pyproj
 
         with netCDF4.Dataset(path, "w") as file:
             title, zone = "Density of vessels under way", self.reply["time_zone"]
@@ -106,13 +107,14 @@ class PastDensity:
                 file.createDimension(name, len(values))
                 (axis := file.createVariable(name, "f8", (name,)))[:] = values
                 axis.setncatts({"standard_name": standard_name, "units": units})
+            file.createVariable("crs", "i4").setncatts(pyproj.CRS(4326).to_cf())
             file.createVariable("missing_rows", "f8", ("time",)).long_name = "rows lacking, at most"
             for name in _FIELDS:
                 grid = file.createVariable(
                     name, "f4", (*file.dimensions,), "zlib", fill_value=-9999
                 )
                 grid.units = "s" if name == "watched_s" else "km-2"
-                grid.long_name = name.replace("_", " ")
+                grid.long_name, grid.grid_mapping = name.replace("_", " "), "crs"
             for number, layer in enumerate(self.layers()):
                 file["missing_rows"][number] = layer.missing_rows
                 for name in _FIELDS:

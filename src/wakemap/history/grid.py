@@ -7,6 +7,7 @@ import math
 from dataclasses import dataclass
 from datetime import date, datetime, time
 from functools import cached_property, lru_cache
+from importlib import resources
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -22,6 +23,13 @@ Cover = tuple[Ints, Floats]
 """Some squares, and how much of each lies in some water."""
 
 _LEAST_SQUARE_M, _MOST_ACROSS = 256, 256
+
+
+@lru_cache
+def _zone(name: str) -> ZoneInfo:
+    """From the package that came with this release. A craft's system may have older rules."""
+    with resources.files("tzdata.zoneinfo").joinpath(name).open("rb") as file:
+        return ZoneInfo.from_file(file, name)
 
 
 @dataclass(frozen=True)
@@ -47,11 +55,11 @@ class Grid:
         return self.columns * self.rows
 
     def day(self, t: float) -> int:
-        return datetime.fromtimestamp(t, ZoneInfo(self.time_zone)).toordinal()
+        return datetime.fromtimestamp(t, _zone(self.time_zone)).toordinal()
 
     def start(self, day: int) -> float:
         """A day may have 23 or 25 hours."""
-        return datetime.combine(date.fromordinal(day), time(), ZoneInfo(self.time_zone)).timestamp()
+        return datetime.combine(date.fromordinal(day), time(), _zone(self.time_zone)).timestamp()
 
     def squares(self, places: Places) -> tuple[Ints, NDArray[np.bool_]]:
         """Those of the places that lie on the grid, and which places these are."""
