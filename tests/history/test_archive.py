@@ -1,12 +1,12 @@
-"""The file of tallies, and a craft that cannot write it."""
+"""The file of tallies, and a member that is short of room."""
 
 import asyncio
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
 
-from wakemap.history import Grid, Recorder
 from wakemap.history.archive import NAME, Archive, Cursor
 from wakemap.history.tally import Label, Run, Scope, Tally
 from wakemap.node.past.keeping import Keeping
@@ -60,19 +60,12 @@ def test_a_damaged_file_is_set_aside_and_a_damaged_tally_is_fetched_again(tmp_pa
     assert (archive.cursors(), admitted(archive, tally(1, 5))) == ({}, [tally(1, 5)])
 
 
-def test_a_craft_without_room_says_so_and_keeps_its_days_in_the_ledger(tmp_path, caplog):
-    ledger = {"tally/a": tally(1, 5)}
-    recorder = Recorder(Grid(None), ledger, ledger.__setitem__, 0, bool)
-    keeping = Keeping(recorder, folder := tmp_path / "data", least_free_bytes=1 << 60)
+def test_a_member_without_room_says_so(tmp_path, caplog):
+    keeping = Keeping(SimpleNamespace(is_station=True), tmp_path, least_free_bytes=1 << 60)
 
     async def tended():
-        await keeping.store()
         await keeping.check_room()
         return await keeping.answer(TallyRequest(0, b"", Cursor()))
 
-    asyncio.run(keeping.store())
-    assert (ledger["tally/a"], "keeping them in the ledger" in caplog.text) == (tally(1, 5), True)
-    folder.mkdir()
-    reply = asyncio.run(tended())
-    assert (ledger["tally/a"], reply.tallies, reply.is_short_of_room) == (b"", [tally(1, 5)], True)
+    assert asyncio.run(tended()).is_short_of_room
     assert "so make room" in caplog.text

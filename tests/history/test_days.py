@@ -30,14 +30,15 @@ class Craft:
     def __init__(self, me=0, grid=GRID):
         self.me, self.grid, self.ledger, self.written = me, grid, {}, 0
         self.sums, self.boots, self.batches = (b"", b""), 0, 0
+        self.draft, self.sealed = b"", []
         self.boot()
 
     def boot(self):
         self.boots, self.position, self.piece = self.boots + 1, 0, b""
         records = {key: value for key, value in self.ledger.items() if value}
-        face = SimpleNamespace(me=self.me, summaries={}, real_now=0.0)
+        face = SimpleNamespace(me=self.me, summaries={}, real_now=0.0, doubts=0)
         adoption = SimpleNamespace(news=lambda _: (), with_ids=lambda fine, _: fine)
-        self.recorder = Recorder(self.grid, records, self._write, self.me, lambda: False)
+        self.recorder = Recorder(self.grid, records, self._write, face)
         self._learners = Learners(face, records, self._write, adoption, recorder=self.recorder)
 
     def _write(self, key, value):
@@ -48,13 +49,16 @@ class Craft:
         for batch in batches:
             stream, self.position = joined(self.me, self.boots, 1), self.position + 1
             place = {"call": (stream, 1, self.position), "position": self.position}
+            place["draft"] = self.draft
             fold = Fold(stream, *self.sums, self.piece, batch, None, earlier=self.batches, **place)
-            *self.sums, self.piece = self._learners.fold(fold, generation)
+            folded = self._learners.fold(fold, generation)
+            *self.sums, self.piece, self.draft = folded[:4]
+            self.sealed += folded.tallies
             self.batches += 1
         return self
 
     def tallies(self):
-        return [*self.recorder.sealed.values(), *self.recorder.drafts()]
+        return [*self.sealed, *self.recorder.tallies(self.draft)]
 
 
 @pytest.fixture
@@ -262,6 +266,7 @@ def test_boots_go_on_with_the_days_tally_and_lose_nothing_of_it(ask):
 def test_a_craft_that_goes_on_from_a_summary_that_it_did_not_make_begins_another_tally():
     craft = Craft().fold(scans(NOON, 10))
     craft.sums, craft.batches = Craft().fold(scans(NOON, 20)).sums, 20
+    craft.draft = b""
     craft.boot()
     first, second = (tally.decode(its).label for its in craft.fold(scans(NOON + 200, 5)).tallies())
     assert (first.rows, second.rows, second.before) == (120, 60, (20, 240, 0, MONDAY, MONDAY))

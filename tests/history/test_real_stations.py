@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 from datetime import date
+from pathlib import Path
 
 import netCDF4
 import pytest
@@ -55,7 +56,7 @@ def test_two_stations_agree_after_a_partition_restores_and_lost_disks(make_fleet
     days = whole(fleet, 0, token)
     assert as_sent(days, 0.25, 0.5, 0.5, 0.25)
     assert whole(fleet, 1, token) == days
-    restore(fleet, 4, None)  # Only the other station still has what the two craft have lost.
+    restore(fleet, 4, None)  # It fetches from the other station, and from keepers.
     assert whole(fleet, 0, token) == days
 
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
@@ -63,11 +64,17 @@ def test_two_stations_agree_after_a_partition_restores_and_lost_disks(make_fleet
         eventually(lambda number=number: as_sent(whole(fleet, number), 0, 0, 0.5, 0))
 
 
-def test_a_day_that_went_with_its_crafts_disk_is_missing_and_later_days_are_whole(make_fleet):
+def test_a_day_that_went_with_three_disks_is_missing_and_later_days_are_whole(make_fleet):
     fleet = make_fleet(3, shore=1)
     fleet.kill(3, signal.SIGTERM)
-    send(fleet, 0, day=1)
-    restore(fleet, 0, None)
+    token = send(fleet, 0, day=1)
+    for craft in range(3):
+        eventually(lambda: not Caller(fleet.running, craft).status(token)["holding_back"])  # noqa: B023
+        fleet.kill(craft, signal.SIGTERM)
+    for craft in range(3):
+        for path in Path(fleet.running.members[craft].data).glob("ledger.*"):
+            path.unlink()  # The checkpoint still has the map.
+        fleet.start(craft)
     fleet.start(3)
     Caller(fleet.running).status()
     assert run("settle", "--fleet", fleet.folder).exit_code == 0
@@ -80,6 +87,19 @@ def test_a_day_that_went_with_its_crafts_disk_is_missing_and_later_days_are_whol
         f"/v1/density?from={FIRST}&to={LAST}&whole=true"
     )
     assert (status, reply["waiting_for"]) == (503, ["craft-000"])
+
+
+def test_sealed_and_open_days_outlast_two_disks_at_a_time_and_a_retirement(make_fleet):
+    fleet = make_fleet(6, shore=1)
+    fleet.kill(6, signal.SIGTERM)
+    token = ",".join(send(fleet, craft, day) for craft, day in [(0, 0), (0, 1), (1, 2), (1, 3)])
+    restore(fleet, 0, None)
+    restore(fleet, 2, None)
+    Caller(fleet.running, 0).status(token)
+    assert run("retire", fleet.folder, "craft-001").exit_code == 0
+    fleet.kill(1)
+    fleet.start(6)
+    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0.25)
 
 
 def test_earlier_days_are_whole_while_batches_flow_but_a_late_one_shows_at_once(make_fleet):

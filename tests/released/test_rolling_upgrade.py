@@ -1,16 +1,18 @@
 """Real craft and a station of the release before go to this one under load, with a third off."""
 
 import json
+import shutil
 import signal
 import subprocess
 from datetime import date
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from admin.commands import run
 from admin.rolling import agreed, loaded
 from calls import Caller, call, eventually
-from history.asking import station
+from history.asking import as_sent, send, station, whole
 from history.lanes import AN_HOUR, GATE, GRID, MONDAY, scans
 from released import previous
 from tools import need, need_root
@@ -134,3 +136,26 @@ def test_no_batch_day_name_or_place_is_lost(tmp_path, links):
                 assert day["hours"] == pytest.approx(hours, rel=0.05)
                 assert day["rightward"] == pytest.approx(AN_HOUR, rel=0.2)
     assert not any("Traceback" in log.read_text() for log in tmp_path.glob("logs/*"))
+
+
+def test_the_days_that_lay_on_one_disk_get_their_keepers(tmp_path):
+    old = previous.command()
+    subprocess.run([*old, "init", tmp_path, "--craft=6", "--shore=1"], check=True)
+    with LocalFleet(tmp_path, idle=True) as fleet:
+        rolling, members = Rolling(fleet, Mock(), old), fleet.running.members
+        tokens = [send(fleet, 0, day=0), send(fleet, 0, day=1), send(fleet, 1, day=2)]
+        rolling.upgrade_in_turn(1, 2)
+        tokens += send(fleet, 1, day=2, after_s=900), send(fleet, 1, day=3)
+        assert as_sent(whole(fleet, token=",".join(tokens)), 0.25, 0.25, 0.5, 0.25)
+        rolling.upgrade_in_turn(0, 3, 4, 5, STATION)
+        upgrade = "upgrade", tmp_path, "--api", members[0].api
+        eventually(lambda: "now writes format" in run(*upgrade).output)
+        logs = [tmp_path / "logs" / f"{members[craft].name}.log" for craft in (0, 1)]
+        eventually(lambda: all("past days are on three disks" in log.read_text() for log in logs))
+
+        rolling.switch_off(0, 1, STATION)
+        for index in 0, 1, STATION:
+            shutil.rmtree(members[index].data)
+        rolling.start_upgraded(0, 1, STATION)
+        assert as_sent(whole(fleet, token=",".join(tokens)), 0.25, 0.25, 0.5, 0.25)
+    assert not any("dropped a message" in log.read_text() for log in tmp_path.glob("logs/*"))

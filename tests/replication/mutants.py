@@ -114,7 +114,7 @@ rule("a keeper has all the pages", "saving.keeper.Keeper._has_pages", always(Tru
 rule("and hands them over", "saving.bequest.Bequeathing._own_items", without_items(is_page),
      "pages.test_a_retired_craft_hands_over_the_pages_of_a_head_that_it_has_only_heard_of", None)
 rule("a piece outlives its head", "saving.ledger.Ledger.release",
-     lambda release: lambda self, stream, keep_pieces: release(self, stream, False),
+     lambda release: lambda self, stream, *_, **__: release(self, stream, False),
      "links.test_the_pieces_of_earlier_boots_are_handed_over")
 rule("a keeper finishes a tail", "saving.keeper.Keeper._wait_s", value(inf),
      "tails.test_a_batch_is_counted_and_settled_while_only_one_keeper_runs", holder=1, moment=3,

@@ -142,7 +142,7 @@ def test_a_starved_craft_saves_within_three_seconds_of_its_keepers_deaths():
     ids=["hand-overs stall", "an old call is unknown"],
 )
 def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
-    failure, _ = attempt(seed)
+    failure, _ = attempt(seed, has_days=False)
     assert failure is None or fault in failure
     expect(failure is None)
 

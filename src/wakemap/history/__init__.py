@@ -1,6 +1,6 @@
 """The map's past. Each craft adds up its batches by day in *tallies*, and stations add those up.
 
-    recorder -> tally -> archive (craft) -> archive (station) -> accounts -> tables -> answers
+    recorder -> draft or tally -> keepers -> archive (station) -> accounts -> tables -> answers
 
 Only `archive` and `past` touch a disk. See docs/history.md and journal/daily-tallies.md.
 """

@@ -2,7 +2,7 @@
 
 They are given only tallies whose positions the station's summary of that craft has.
 
-1. Of tallies that share a call, the largest counts. So no row counts twice, and the order of their
+1. Of tallies that share a call, a `cover` counts. So no row counts twice, and the order of their
    arrival does not matter. What a loser alone has is missing on its days.
 2. Only those of the craft's last generation are added up.
 3. Positions that the summary counts and no tally has are missing. Their days are those of the
@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from wakemap.history import summaries
+from wakemap.history import cover, summaries
 from wakemap.history.grid import Ints
 from wakemap.history.tally import Label, Position, Runs, Scope, beyond, count, united
 from wakemap.replication import Reading
@@ -105,13 +105,10 @@ def account(entries: Sequence[Entry], generation: int) -> Account:
 
 
 def _losers(entries: Sequence[Entry], own: Account) -> set[int]:
-    rivals = [(-its.brief.generation, -its.brief.positions, its.name, its) for its in entries]
-    taken, losers = Runs(), dict[int, Label]()
-    for *_, (serial, _, _, label) in sorted(its for its in rivals if its[-1].label):
-        if label and beyond(label.calls, taken) == count(label.calls):
-            taken = united(taken + label.calls)
-        elif label:
-            losers[serial] = label
+    rivals = {(its.name, its.serial): its.label for its in entries if its.label}
+    chosen = cover.counted(rivals)
+    taken = united(run for key in chosen for run in rivals[key].calls)
+    losers = {key[1]: label for key, label in rivals.items() if key not in chosen}
     for label in losers.values():
         if label.generation == own.generation and beyond(label.calls, taken):
             own.losers.update({day: rows for day, (_, rows) in label.days.items()})

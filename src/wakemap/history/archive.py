@@ -170,23 +170,24 @@ class Archive:
                 self._admit(db, serial, label)
 
     def _admit(self, db: sqlite3.Connection, serial: int, label: Label) -> None:
-        query = "select name, low, high from tallies where serial = ?"
-        name, low, high = db.execute(query, (serial,)).fetchone()
+        query = "select name, low, high, data from tallies where serial = ?"
+        name, low, high, data = db.execute(query, (serial,)).fetchone()
+        new = tally.decode(data)
         near = db.execute(
             "select serial, name, data from tallies"
             " where craft = ? and state in (?, ?) and high >= ? and low <= ?",
             (label.craft, _ALONE, _MEETS, low, high),
         )
         sound = (its for its in near if name_of(its[2]) == its[1])
-        others = {(its_name, its): tally.decode(data).label for its, its_name, data in sound}
-        others = {key: its for key, its in others.items() if label.meets(its)}
-        drafts = {key: its for key, its in others.items() if its.first == label.first}
+        others = {(its_name, its): tally.decode(data) for its, its_name, data in sound}
+        others = {key: its for key, its in others.items() if label.meets(its.label)}
+        drafts = {key: its for key, its in others.items() if its.label.first == label.first}
         for key, its in drafts.items():
-            if _outdates(its, key[0], label, name):
+            if _outdates(its, key[0], new, name):
                 db.execute("delete from tallies where serial = ?", (serial,))
                 return
         for key, its in drafts.items():
-            if _outdates(label, name, its, key[0]):
+            if _outdates(new, name, its, key[0]):
                 db.execute("delete from tallies where serial = ?", key[1:])
                 del others[key]
         states = [(_MEETS, key[1]) for key in others] + [(_MEETS if others else _ALONE, serial)]
@@ -207,7 +208,8 @@ class Archive:
         ]
 
 
-def _outdates(label: Label, name: bytes, other: Label, other_name: bytes) -> bool:
+def _outdates(new: Tally, name: bytes, other: Tally, other_name: bytes) -> bool:
     """Two of the same batches may differ a little, if a craft has added them up anew at a boot."""
-    is_later = (count(label.positions), name) > (count(other.positions), other_name)
-    return is_later and not beyond(other.positions, label.positions)
+    own, its = new.label.positions, other.label.positions
+    is_later = (count(own), not new.is_rough, name) > (count(its), not other.is_rough, other_name)
+    return is_later and not (other.is_part or beyond(its, own))

@@ -12,7 +12,7 @@ from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Squares, Watch
 from wakemap.history import grid as grids
 from wakemap.history.grid import Cover, Grid, Ints, Places
-from wakemap.history.rasters import Kind, OpenRaster
+from wakemap.history.rasters import Kind, OpenRaster, Sums
 from wakemap.history.tally import Label, Position, Run, Tally, united
 from wakemap.replication import Fold
 
@@ -62,8 +62,10 @@ class OpenTally:
         )
 
     def tally(self, exactly: bool = False) -> Tally:
-        rasters = (raster.packed(exactly) for _, raster in sorted(self._rasters.items()))
-        return Tally(self.label(), tuple(rasters))
+        return Tally(self.label(), tuple(its.packed(exactly) for its in self.sums()))
+
+    def sums(self) -> list[Sums]:
+        return [raster.sums() for _, raster in sorted(self._rasters.items())]
 
     def count(self, place: BatchId, rows: int) -> None:
         (stream, n), (*feed, number) = place.position, place.call

@@ -89,8 +89,37 @@ class PackedRaster(Struct, frozen=True, array_like=True):
 _SCALE = np.exp2(np.arange(256) / _STEPS) - 1
 
 
+class Sums(NamedTuple):
+    """All that a raster has, as a `PackedRaster` names it."""
+
+    day: int
+    kind: Kind
+    first_s: float
+    last_s: float
+    leeway: Floats
+    raster: Raster
+
+    def packed(self, exactly: bool = False) -> PackedRaster:
+        (squares, sums, hours, busy), most_s = self.raster, 0.0
+        if exactly:
+            codes = sums.astype("<f4").view(np.uint8)
+        else:
+            most_s = float(sums[:, WATCHED].max(initial=1e-9))
+            traffic = _STEPS * np.log2(1 + sums[:, :WATCHED].clip(0) / _UNITS)
+            watched_s, touched_s, reach = sums[:, WATCHED:].clip(1e-12).T
+            rims = _RIM_STEPS * np.log2(np.c_[touched_s / watched_s, 1 / reach])
+            rims[:, 0] += 0.4  # It bounds the traffic from below, so it is rather too long.
+            levels = np.c_[traffic, 255 * np.sqrt(watched_s / most_s), rims]
+            codes = np.rint(levels).clip(0, 255).astype(np.uint8)
+        where = np.c_[np.diff(squares, prepend=0), hours, busy].astype("<u4").view(np.uint8)
+        plain = np.hstack([where, codes]).T.tobytes()
+        data = zlib.compress(plain, 1) if exactly else lzma.compress(plain, **_LZMA)
+        watch = self.first_s, self.last_s, most_s
+        return PackedRaster(self.day, self.kind, *watch, data, tuple(self.leeway.tolist()))
+
+
 class OpenRaster:
-    """One that still takes batches. It adds them up a few at a time, which costs far less."""
+    """One that still takes batches. It adds them up when it is read, or a few at a time."""
 
     def __init__(self, grid: Grid, day: int, kind: Kind) -> None:
         self._grid, self._day, self._kind, self._start = grid, day, kind, grid.start(day)
@@ -100,12 +129,15 @@ class OpenRaster:
         self._leeway, self._busy = np.zeros(3), list[tuple[Ints, NDArray[np.uint32]]]()
         self._rows: list[tuple[Places, Places, Floats]] = []
         self._watches: list[tuple[Ints, Floats, Floats, int]] = []
+        self._place = np.full(grid.size, -1, np.int64)
+        self._sums: Sums | None = None
 
     @classmethod
     def of(cls, grid: Grid, packed: PackedRaster) -> "OpenRaster":
         raster = cls(grid, packed.day, packed.kind)
         raster._first_s, raster._last_s = packed.first_s, packed.last_s
-        raster._raster, raster._leeway = packed.unpacked(), np.array(packed.leeway, float)
+        raster._take(packed.unpacked())
+        raster._leeway = np.array(packed.leeway, float)
         return raster
 
     def sail(self, places: Places, ways: Places, seconds: Floats) -> None:
@@ -144,21 +176,14 @@ class OpenRaster:
             hours[:] = np.bitwise_or.reduce(hours)
 
     def _add_up(self) -> None:
-        old, (sailed, layers, amounts) = self._raster, self._drawn()
-        is_used = np.zeros(self._grid.size, bool)
-        for some in (
-            old.squares,
-            sailed,
-            *(its[0] for its in self._watches),
-            *(its[0] for its in self._busy),
-        ):
-            is_used[some] = True
-        squares, place = np.flatnonzero(is_used), np.empty(self._grid.size, np.int64)
-        place[squares] = np.arange(count := len(squares))
-        sums = np.bincount(place[sailed] * LAYERS + layers, amounts, count * LAYERS).astype(float)
-        new = Raster(squares, sums.reshape(count, LAYERS), *np.zeros((2, count), np.uint32))
-        new.sums[place[old.squares]] += old.sums
-        new.hours[place[old.squares]], new.busy[place[old.squares]] = old.hours, old.busy
+        new, (sailed, layers, amounts) = self._raster, self._drawn()
+        used = np.concatenate([sailed, *(its[0] for its in (*self._watches, *self._busy))])
+        if len(added := used[self._place[used] < 0]):
+            at = np.searchsorted(new.squares, added := np.unique(added))
+            rest: list[Any] = [np.insert(its, at, 0, axis=0) for its in new[1:]]
+            new = self._take(Raster(np.insert(new.squares, at, added), *rest))
+        place = self._place
+        np.add.at(new.sums.reshape(-1), place[sailed] * LAYERS + layers, amounts)
         for some, bits in self._busy:
             np.bitwise_or.at(new.busy, place[some], bits)
         for water, shares, seconds, hours in self._watches:
@@ -167,7 +192,12 @@ class OpenRaster:
             new.sums[at, TOUCHED] += seconds
             new.sums[at, REACH] = np.maximum(new.sums[at, REACH], shares)
             new.hours[at] |= hours
-        self._raster, self._rows, self._watches, self._busy = new, [], [], []
+        self._sums, self._rows, self._watches, self._busy = None, [], [], []
+
+    def _take(self, raster: Raster) -> Raster:
+        self._raster = raster = raster._replace(sums=np.ascontiguousarray(raster.sums))
+        self._place[raster.squares] = np.arange(len(raster.squares))
+        return raster
 
     def _drawn(self) -> tuple[Ints, Ints, Floats]:
         """The squares, layers and amounts of the rows that wait. A long way is cut into parts."""
@@ -185,21 +215,10 @@ class OpenRaster:
         amounts = np.vstack([metres, seconds]) / parts
         return np.tile(at, 3), layers[:, row].ravel(), amounts[:, row].ravel()
 
-    def packed(self, exactly: bool = False) -> PackedRaster:
-        self._add_up()
-        (squares, sums, hours, busy), most_s = self._raster, 0.0
-        if exactly:
-            codes = sums.astype("<f4").view(np.uint8)
-        else:
-            most_s = float(sums[:, WATCHED].max(initial=1e-9))
-            traffic = _STEPS * np.log2(1 + sums[:, :WATCHED].clip(0) / _UNITS)
-            watched_s, touched_s, reach = sums[:, WATCHED:].clip(1e-12).T
-            rims = _RIM_STEPS * np.log2(np.c_[touched_s / watched_s, 1 / reach])
-            rims[:, 0] += 0.4  # It bounds the traffic from below, so it is rather too long.
-            levels = np.c_[traffic, 255 * np.sqrt(watched_s / most_s), rims]
-            codes = np.rint(levels).clip(0, 255).astype(np.uint8)
-        where = np.c_[np.diff(squares, prepend=0), hours, busy].astype("<u4").view(np.uint8)
-        plain = np.hstack([where, codes]).T.tobytes()
-        data = zlib.compress(plain, 1) if exactly else lzma.compress(plain, **_LZMA)
-        watch = self._first_s, self._last_s, most_s
-        return PackedRaster(self._day, self._kind, *watch, data, tuple(self._leeway.tolist()))
+    def sums(self) -> Sums:
+        """The same object until it takes more. It is valid only until then."""
+        if self._rows or self._watches or self._busy or not self._sums:
+            self._add_up()
+            span = self._first_s, self._last_s
+            self._sums = Sums(self._day, self._kind, *span, self._leeway, self._raster)
+        return self._sums

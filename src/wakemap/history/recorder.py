@@ -1,34 +1,48 @@
 """Adds each batch that a craft folds to an open tally, and seals that when its time has come.
 
-    tally/open    the open tallies, as of the learner's last checkpoint. Its log has the rest
-    tally/NAME    a sealed one, until the archive has it
+The core saves the open tallies with the batch, as a rounded `draft`. The ledger's record
+`tally/open` has them exactly, as of the learner's last checkpoint, and its log has the rest. If
+those do not lead to the draft, the draft is sealed as it is.
 
-These are records of the ledger, so they reach the disk together with the summary.
-
-A tally is sealed when its rows reach a later day, at a discard, and whenever the craft goes on from
-a summary that it did not make. A station takes a tally whole or not at all. So the batches that
-another history may have too are kept apart: guests have a tally of their own, and each has one
-while the disk is in doubt.
+A tally is sealed when its rows reach a later day, at a discard, and when a doubt of its disk begins
+or ends. Another history may have any guest too. So guests have a tally of their own, and each is
+also saved alone, as a spare.
 """
 
 import logging
 import math
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from functools import partial
+from typing import NamedTuple, Protocol
 
 from msgspec import msgpack
 
 from wakemap import model
-from wakemap.history import summaries
+from wakemap.history import drafts, sheets, summaries
+from wakemap.history.drafts import Draft
 from wakemap.history.grid import Grid
 from wakemap.history.open_tally import BatchId, OpenTally
-from wakemap.history.tally import Label, Position, Tally, name_of
-from wakemap.replication import Fold, owner
+from wakemap.history.rasters import Sums
+from wakemap.history.tally import Label, Position, Tally
+from wakemap.replication import Fold, Folded, owner
 
-_PREFIX, _OPEN = "tally/", "tally/open"
+OPEN = "tally/open"
 
 log = logging.getLogger(__name__)
+
+
+class _Craft(Protocol):
+    me: int
+
+    @property
+    def doubts(self) -> int: ...
+
+
+class _Checkpoint(NamedTuple):
+    reached: Position = 0, 0
+    tallies: dict[bool, Tally] = {}  # noqa: RUF012
+    doubts: int | None = None
+    """None from release 0.9.0, which saved no drafts."""
 
 
 class Recorder:
@@ -37,109 +51,143 @@ class Recorder:
         grid: Grid,
         records: Mapping[str, bytes],
         write: Callable[[str, bytes], None],
-        me: int,
-        in_doubt: Callable[[], bool],
+        craft: _Craft,
+        is_coarse: bool = False,
         describe: summaries.Describe | None = None,
     ) -> None:
-        """`records` are the ledger's, as this boot found them."""
+        """`records` are the ledger's, as this boot found them. On radios a draft `is_coarse`."""
         self._describe = describe or partial(summaries.describe, grid)
-        self._grid, self._write, self._me, self._in_doubt = grid, write, me, in_doubt
-        self.sealed = {k: v for k, v in records.items() if k.startswith(_PREFIX) and k != _OPEN}
-        """By their records' keys, those that the archive may lack."""
-        self._open: dict[bool, OpenTally] = {}
+        self._grid, self._write, self._craft, self._is_coarse = grid, write, craft, is_coarse
+        kept = msgpack.decode(records[OPEN], type=_Checkpoint) if OPEN in records else _Checkpoint()
+        self.reached, self._doubts = kept.reached, kept.doubts
+        self._open = {key: OpenTally(grid, its) for key, its in kept.tallies.items()}
         """By whether it is of guests."""
-        self._reached: Position = 0, 0
-        self._drafts: list[bytes] | None = None
-        if _OPEN in records:
-            kept = msgpack.decode(records[_OPEN], type=tuple[Position, dict[bool, Tally]])
-            self._reached, self._open = kept[0], {k: OpenTally(grid, v) for k, v in kept[1].items()}
-        self._may_be_old = in_doubt()
+        self._rounded: dict[int, tuple[Sums, sheets.Rounded]] = {}
+        """By the identity of its sums."""
+        self._draft = b""
+        """The last that it has made."""
 
-    @contextmanager
-    def _guarded(self) -> Iterator[None]:
-        """A fault here must cost no batch, and leave no tally that names what it lacks."""
+    def add(self, fold: Fold, generation: int, seen: model.Seen | None, folded: Folded) -> Folded:
+        """Once the fold has succeeded. A fault here must cost neither it nor the earlier days."""
         try:
-            yield
+            return self._add(fold, generation, seen, folded)
         except Exception:
-            log.exception("cannot tally a batch; stations will report the open days as missing")
-            self._open, self._drafts = {}, None
+            log.exception("cannot tally a batch; stations will report it as missing")
+            self._open, self._draft = {}, b""
             self.checkpoint()
+            return folded._replace(tallies=(*drafts.parts(fold.draft),), days=summaries.ALL_DAYS)
 
-    def add(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
-        """Once the fold has succeeded. Its `rows` are a batch."""
-        with self._guarded():
-            self._add_new(fold, generation, seen)
+    def _add(self, fold: Fold, generation: int, seen: model.Seen | None, folded: Folded) -> Folded:
+        place, was = BatchId.of(fold), drafts.read(fold.draft)
+        rows, sealed, spares = 0 if fold.is_repeat else len(fold.rows), list[bytes](), []
 
-    def _add_new(self, fold: Fold, generation: int, seen: model.Seen | None) -> None:
-        place, craft = BatchId.of(fold), owner(fold.stream)
-        if self._may_be_old or (craft == self._me and self._ends_at(generation, seen)):
-            self.seal()
-        is_alone = craft != self._me or (place.is_guest and self._in_doubt())
-        tally = None if is_alone else self._open.get(place.is_guest)
-        if is_new := tally is None:
+        def new_tally() -> OpenTally:
             before = self._describe(fold.fine)._replace(positions=fold.earlier)
-            label = Label(craft, generation, before, (), (), 0, {})
-        tally = tally or OpenTally(self._grid, Tally(label, ()))
-        self._add(tally, place, 0 if fold.is_repeat else len(fold.rows), seen)
-        if is_alone:
-            self._keep(tally)
-        if craft == self._me:
-            self._reached = place.position
-            if is_new:
-                self._open |= {} if is_alone else {place.is_guest: tally}
-                self.checkpoint()
+            label = Label(owner(fold.stream), generation, before, (), (), 0, {})
+            return OpenTally(self._grid, Tally(label, ()))
 
-    def _ends_at(self, generation: int, seen: model.Seen | None) -> bool:
-        if any(its.generation != generation or its.is_full for its in self._open.values()):
+        if place.is_guest:
+            days = _add_to(alone := new_tally(), place, rows, seen)
+            if owner(fold.stream) != self._craft.me:
+                sealed = [*drafts.tallies(fold.draft), msgpack.encode(alone.tally())]
+                return folded._replace(tallies=(*sealed,), days=days)
+            spares.append(msgpack.encode(Draft(self._sheet({True: alone}))))
+        start = was.now if fold.position == 1 else was.start
+        is_at_it = self._is_at(fold.draft)
+        if not is_at_it or self._ends_at(place, generation, seen):
+            sealed = self.seal() + ([] if is_at_it else drafts.tallies(fold.draft))
+            spares += [fold.draft] * (fold.position > 1 and bool(start.header))
+            start = sheets.Sheet()
+        if is_new := place.is_guest not in self._open:
+            self._open[place.is_guest] = new_tally()
+        days = _add_to(self._open[place.is_guest], place, rows, seen)
+        self.reached, self._doubts = place.position, self._craft.doubts
+        self._draft = msgpack.encode(Draft(self._sheet(self._open), start))
+        if is_new:
+            self.checkpoint()
+        return folded._replace(draft=self._draft, tallies=(*sealed,), spares=(*spares,), days=days)
+
+    def _sheet(self, tallies: dict[bool, OpenTally]) -> sheets.Sheet:
+        """Only the rasters that have changed are rounded again."""
+        found = [(key, sums) for key, its in sorted(tallies.items()) for sums in its.sums()]
+        known, is_coarse = self._rounded, self._is_coarse
+        rounded = {
+            id(sums): known.get(id(sums)) or (sums, sheets.rounded(key, sums, is_coarse))
+            for key, sums in found
+        }
+        if tallies is self._open:
+            self._rounded = rounded
+        labels = {key: its.label() for key, its in tallies.items()}
+        return sheets.sheet(labels, [its for _, its in rounded.values()], is_coarse)
+
+    def _is_at(self, draft: bytes) -> bool:
+        """Whether its open tallies have just those batches."""
+        if draft and draft == self._draft:
             return True
-        newest = max((day for its in self._open.values() for day in its.days), default=math.inf)
+        return drafts.read(draft).now.labels() == {k: v.label() for k, v in self._open.items()}
+
+    def _ends_at(self, place: BatchId, generation: int, seen: model.Seen | None) -> bool:
+        found = self._open.values()
+        if any(its.generation != generation or its.is_full for its in found):
+            return True
+        if self._doubts != self._craft.doubts or self._may_be_of_a_copy(place):
+            return True
+        newest = max((day for its in found for day in its.days), default=math.inf)
         if seen is None:
             return False
         last_t = seen.batch.watch.t if seen.batch.watch else seen.batch.t.max(initial=0)
         return self._grid.day(last_t - 1e-3) > newest
 
+    def _may_be_of_a_copy(self, place: BatchId) -> bool:
+        """The earlier guests may be too old to have spares, so they must not share its tally."""
+        if not (place.is_guest and True in self._open):
+            return False
+        labels = (its.label() for its in self._open.values())
+        return all(
+            run.stream != place.call[0] for its in labels for run in its.positions + its.calls
+        )
+
     def add_again(self, place: BatchId, rows: int, seen: model.Seen | None) -> None:
         """A batch of the learner's log, at a boot."""
-        if place.position > self._reached and place.is_guest in self._open:
-            with self._guarded():
-                self._add(self._open[place.is_guest], place, rows, seen)
-            self._reached = place.position
+        if place.position > self.reached and place.is_guest in self._open:
+            self.reached = place.position
+            try:
+                _add_to(self._open[place.is_guest], place, rows, seen)
+            except Exception:
+                log.exception("cannot tally a batch again; going on from the rounded day")
+                self._open = {}
 
-    def _add(self, tally: OpenTally, place: BatchId, rows: int, seen: model.Seen | None) -> None:
-        self._drafts = None
-        tally.count(place, rows)
-        if seen:
-            tally.add(seen)
+    @property
+    def has_no_draft(self) -> bool:
+        """Its open tallies are those that release 0.9.0 has left."""
+        return self._doubts is None and bool(self._open)
 
-    def seal(self) -> None:
-        """All that are open."""
-        self._may_be_old = False
-        if self._open:
-            for tally in self._open.values():
-                self._keep(tally)
-            self._open, self._drafts = {}, None
+    def seal(self) -> list[bytes]:
+        """All that are open. The caller keeps them, in the same commit."""
+        sealed = [msgpack.encode(its.tally()) for its in self._open.values()]
+        self._open, self._draft = {}, b""
+        if sealed:
             self.checkpoint()
-
-    def _keep(self, tally: OpenTally) -> None:
-        encoded = msgpack.encode(tally.tally())
-        self.sealed[key := _PREFIX + name_of(encoded).hex()] = encoded
-        self._write(key, encoded)
-
-    def release(self, key: str) -> None:
-        """The archive has that sealed one on its disk."""
-        if self.sealed.pop(key, None):
-            self._write(key, b"")
+        return sealed
 
     def checkpoint(self) -> None:
         tallies = {key: its.tally(exactly=True) for key, its in self._open.items()}
-        self._write(_OPEN, msgpack.encode((self._reached, tallies)))
+        self._write(OPEN, msgpack.encode((self.reached, tallies, self._doubts)))
 
-    def labels(self) -> list[Label]:
-        """Of the open tallies."""
-        return [its.label() for its in self._open.values()]
+    def tallies(self, draft: bytes) -> list[bytes]:
+        """Those of any draft, as they would be if they were sealed now."""
+        if self._is_at(draft):
+            return [msgpack.encode(its.tally()) for _, its in sorted(self._open.items())]
+        return drafts.tallies(draft)
 
-    def drafts(self) -> list[bytes]:
-        """The open tallies, as they would be if they were sealed now."""
-        if self._drafts is None:
-            self._drafts = [msgpack.encode(its.tally()) for its in self._open.values()]
-        return self._drafts
+
+def _add_to(
+    tally: OpenTally, place: BatchId, rows: int, seen: model.Seen | None
+) -> tuple[int, int]:
+    """Returns the first and the last day that it adds to."""
+    before = dict(tally.days)
+    tally.count(place, rows)
+    if seen:
+        tally.add(seen)
+    days = [day for day, its in tally.days.items() if its != before.get(day)]
+    return (min(days), max(days)) if days else summaries.NO_DAYS

@@ -15,14 +15,14 @@ _ROUNDING_S = 60
 """A body's dates may be off by so much."""
 _OLD_ROUNDS = 64
 """So many boots ago, a stream is taken to be whole without a look at the lists of boots."""
-_NO_DAYS, _ALL_DAYS = (1, 0), (0, date.max.toordinal())
+NO_DAYS, ALL_DAYS = (1, 0), (0, date.max.toordinal())
 
 
 def describe(grid: Grid, body: bytes) -> Scope:
-    first_t, last_t = model.dates(body) if body else _NO_DAYS
+    first_t, last_t = model.dates(body) if body else NO_DAYS
     days = grid.day(max(first_t - _ROUNDING_S, 0)), grid.day(last_t + _ROUNDING_S)
     counts = model.measurements(body), model.generation(body)
-    return Scope(0, *counts, *(days if first_t <= last_t else _NO_DAYS))
+    return Scope(0, *counts, *(days if first_t <= last_t else NO_DAYS))
 
 
 def positions(reading: Reading | None) -> int:
@@ -32,9 +32,9 @@ def positions(reading: Reading | None) -> int:
 def head(reading: Reading, of_body: Describe) -> Scope:
     """Of all the heads that a read counts."""
     found = {its.stream: of_body(its.body) for its in reading.heads}
-    days = _ALL_DAYS
+    days = ALL_DAYS
     if all(its.settled and not its.chain.coarse for its in reading.heads):
-        spans = [its[-2:] for its in found.values() if its[-2:] != _NO_DAYS] or [_NO_DAYS]
+        spans = [its[-2:] for its in found.values() if its[-2:] != NO_DAYS] or [NO_DAYS]
         days = min(first for first, _ in spans), max(last for _, last in spans)
     rows = sum(found[its.stream].rows for its in reading.mapped) + reading.unmapped_rows
     return Scope(positions(reading), rows, max(its.generation for its in found.values()), *days)

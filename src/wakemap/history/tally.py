@@ -48,6 +48,18 @@ def beyond(runs: Runs, others: Runs) -> int:
     return count(united(runs + others)) - count(others)
 
 
+def without(runs: Runs, others: Runs) -> Runs:
+    """Both are `united`."""
+    found = list[Run]()
+    for run in runs:
+        for other in others:
+            if other[:2] == run[:2] and other.first <= run.last and other.last >= run.first:
+                found.append(run._replace(last=other.first - 1))
+                run = run._replace(first=other.last + 1)
+        found.append(run)
+    return tuple(run for run in found if run.first <= run.last)
+
+
 class Scope(NamedTuple):
     """What a craft's summary has had at some moment."""
 
@@ -90,9 +102,13 @@ class Label(Struct, frozen=True, array_like=True):
         return any(beyond(own, others) < count(own) for own, others in pairs)
 
 
-class Tally(Struct, frozen=True, array_like=True):
+class Tally(Struct, frozen=True, array_like=True, omit_defaults=True):
     label: Label
     rasters: tuple[PackedRaster, ...]
+    is_rough: bool = False
+    """It was made from a keeper's rounded draft."""
+    is_part: bool = False
+    """A fork may need it, even beside one that has all its batches."""
 
 
 decode = msgpack.Decoder(Tally).decode

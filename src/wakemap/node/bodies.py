@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 
 from wakemap import model
+from wakemap.history import drafts
 from wakemap.replication import Codec
 from wakemap.roster import Roster
 
@@ -19,9 +20,8 @@ def codec_of(
     def time(body: bytes) -> int:
         return model.progress([body])[0]
 
-    return Codec(
-        model.diff, model.patch, open_roster, model.measurements, mend, time, model.lacks_s
-    )
+    of_bodies = model.diff, model.patch, open_roster, model.measurements, mend, time, model.lacks_s
+    return Codec(*of_bodies, drafts=drafts.CODEC)
 
 
 def check(old: bytes, new: bytes, rows: int) -> None:

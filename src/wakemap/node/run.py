@@ -43,6 +43,7 @@ from wakemap.node.links.radio import Radio
 from wakemap.node.links.rationing import Rationing
 from wakemap.node.past.event_log import EventLog
 from wakemap.node.past.gathering import Gathering
+from wakemap.node.past.holdings import Holdings
 from wakemap.node.past.keeping import Keeping
 from wakemap.node.past.noticing import Noticing
 from wakemap.node.past.relaying import Relaying
@@ -194,7 +195,7 @@ def assemble(
     budget = Budget(bytes_s, craft.real_now, Random()) if options.radio else None
     adoption = Adoption(craft, views)
     grid = Grid(bundle.area, craft.roster.time_zone or "UTC")
-    recorder = Recorder(grid, records, driver.write, craft.me, lambda: craft.in_doubt)
+    recorder = Recorder(grid, records, driver.write, craft, is_coarse=bool(options.radio))
     learners = Learners(craft, records, driver.write, adoption, budget, views.publish, recorder)
     driver.with_ids = adoption.with_ids
     generations = Generations(craft, model.generation, kernel.uptime, hearing)
@@ -215,7 +216,8 @@ def assemble(
     monitor.receiver_silent_s = lambda: water.receiver_silent_s
     reads.sensing.follow()
     metered = bundle.area if options.pattern_metrics else None
-    keeping, ask = Keeping(recorder, options.data), Questions(bundle.area, reads)
+    holdings = Holdings(driver, recorder, records, learners.restored)
+    keeping, ask = Keeping(holdings, options.data), Questions(bundle.area, reads)
     gathering = Gathering(bundle, craft, grid, keeping, recall)
     relaying = Relaying(driver, keeping, gathering)
     logged = EventLog(options.data)

@@ -19,9 +19,10 @@ from wakemap.replication.saving.ledger import heads_in, provisioned, salvaged
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.spread.duty import duty_slowness
 from wakemap.replication.spread.pace import TICK_S
+from wakemap.replication.state.drafts import Drafts, tally_name
 from wakemap.replication.state.heads import Reading
 from wakemap.replication.state.links import Call, FeedId
-from wakemap.replication.state.pages import is_page, is_true_page
+from wakemap.replication.state.pages import craft_of, is_page, is_true_page
 from wakemap.replication.state.registers import (
     ROSTER_KEY,
     Codec,
@@ -66,6 +67,7 @@ __all__ = [
     "Call",
     "Codec",
     "Craft",
+    "Drafts",
     "Effects",
     "Face",
     "FeedId",
@@ -84,6 +86,7 @@ __all__ = [
     "Summary",
     "Whole",
     "craft_name",
+    "craft_of",
     "duty_slowness",
     "heads_in",
     "home",
@@ -99,4 +102,5 @@ __all__ = [
     "split",
     "stream_name",
     "stream_named",
+    "tally_name",
 ]

@@ -60,6 +60,12 @@ class Folded(NamedTuple):
     body: bytes
     fine: bytes
     piece: bytes
+    draft: bytes = b""
+    tallies: tuple[bytes, ...] = ()
+    spares: tuple[bytes, ...] = ()
+    """See `drafts`. What the old draft had, and the new one lacks, must be in the tallies."""
+    days: tuple[int, int] | None = None
+    """The first and the last to which the batch adds."""
 
 
 class Fold(NamedTuple):
@@ -86,6 +92,8 @@ class Fold(NamedTuple):
     """Among the batches of its stream, from 1."""
     earlier: int = 0
     """The batches and repeats of the head before it."""
+    draft: bytes = b""
+    """That of `fine`, if this disk has it."""
 
 
 @dataclass(slots=True)

@@ -12,10 +12,11 @@ from wakemap.replication.saving.amnesia import Amnesia
 from wakemap.replication.saving.placement import QUORUM
 from wakemap.replication.saving.recovery import Recovery
 from wakemap.replication.saving.saves import Saves
+from wakemap.replication.saving.tallies import Tallies
 from wakemap.replication.spread.airtime import Airtime
 from wakemap.replication.state.heads import Reading, links_since
 from wakemap.replication.state.heard import Heard
-from wakemap.replication.state.links import Tip
+from wakemap.replication.state.links import Link, Tip
 from wakemap.replication.state.pages import Missing
 from wakemap.replication.state.registers import ROSTER_KEY, Card, SignedRoster, Summary
 from wakemap.replication.state.replica import Replica
@@ -49,6 +50,7 @@ class Face(Part):
         airtime: Airtime,
         heard: Heard,
         amnesia: Amnesia,
+        tallies: Tallies,
     ) -> None:
         super().__init__(shared)
         self._overlay, self._recovery, self._saves = overlay, recovery, saves
@@ -67,6 +69,9 @@ class Face(Part):
         self.awaited: Callable[[], list[int]] = recovery.awaited
         self.awaited_sponsors: Callable[[], list[int]] = shared.members.awaited_sponsors
         self.heard_by: Callable[[int], int] = amnesia.heard_by
+        self.tallies: Callable[[], list[bytes]] = tallies.names
+        self.tally: Callable[[bytes], bytes | None] = tallies.read
+        self.drafts: Callable[[], Iterator[tuple[int, bytes]]] = tallies.drafts
         self.silent: Callable[[], list[int]] = shared.members.silent
         self.silent_s: Callable[[int], float] = shared.members.silent_s
         self.sure_of: Callable[[int, bool], bool] = shared.members.sure_of
@@ -94,6 +99,11 @@ class Face(Part):
     def in_doubt(self) -> bool:
         """Whether its disk may be old, so that its reads await a roll call."""
         return self._ledger.state.call is not None
+
+    @property
+    def doubts(self) -> int:
+        """How often `in_doubt` has changed, on this disk."""
+        return self._ledger.state.doubts
 
     @property
     def may_have_forgotten(self) -> bool:
@@ -214,12 +224,26 @@ class Face(Part):
     def counts_since(self, craft: int, round_: int | None) -> dict[int, int] | None:
         """The batches of its streams from that round on, or else of those that its heads name.
         None while that takes a page that is on its way."""
-        found, since = dict[int, int](), inf if round_ is None else round_
+        links = self._links_since(craft, round_)
+        return None if links is None else {stream: its.batches for stream, its in links.items()}
+
+    def dates(
+        self, craft: int, round_: int | None
+    ) -> dict[int, tuple[tuple[int, int, int], ...]] | None:
+        """Of the same streams: positions, each with the first and the last day to which the batches
+        from there up to the next add. Those before the first may add to any."""
+        if (links := self._links_since(craft, round_)) is None:
+            return None
+        return {s: tuple((d.position, *d.days) for d in its.dates) for s, its in links.items()}
+
+    def _links_since(self, craft: int, round_: int | None) -> dict[int, Link] | None:
+        found, since = dict[int, Link](), inf if round_ is None else round_
         for head in self._replica.shown(craft):
             with suppress(Missing):
                 for link in links_since(self._ledger.cold, head.counts, since):
-                    if round_of(link.stream) >= (round_ or 0):
-                        found[link.stream] = max(link.batches, found.get(link.stream, 0))
+                    is_longest = link.batches >= found.get(link.stream, link).batches
+                    if is_longest and round_of(link.stream) >= (round_ or 0):
+                        found[link.stream] = link
                 continue
             if craft in self._replica.missing:
                 return None

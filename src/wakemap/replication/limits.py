@@ -42,6 +42,7 @@ class Limits:
     settling_bytes_s: float = 400
     """Of all streams together. The busiest channel carries each byte five times: 16 kbit/s."""
     lull_bytes: int = 30_000
+    deposit_bytes_s: float = 100  # A day's tallies take three minutes.
     few_off: int = 15  # Their settlings take about as many bytes.
 
     # Memory. What is forgotten costs only time.

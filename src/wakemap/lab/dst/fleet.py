@@ -13,7 +13,7 @@ from wakemap.lab.dst.clients import NoSensor, Sensor
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.lab.dst.world import CALM, Clock, InRange, Network, Trace
 from wakemap.replication import LIMITS, Codec, Craft, HandedOver, Limits, Settings, provisioned
-from wakemap.roster import Roster, default_name
+from wakemap.roster import FORMAT, Roster, default_name
 
 CONVERGE_S = 30.0
 
@@ -44,6 +44,7 @@ class Fleet:
         self.batches = count()
         self.checker.stations = shore = frozenset(range(size - stations, size))
         self.roster = Roster(1, tuple(map(default_name, range(size))), shore=shore or UNSET)
+        self.roster = structs.replace(self.roster, format=FORMAT)
         self._addresses = (f"10.0.0.{i}:1" for i in count())
         for craft in range(size):
             self._provision(craft)

@@ -66,6 +66,7 @@ class Planner:
             "addresses": random.choice((3, 12)),
             "window": random.choice(_WINDOWS[self._is_aged :]),
             "limits": caps.shrunk(self._seed, self._is_aged) | random.choice(_PIECES),
+            "days": True,
         }
         if self._stations:
             fleet["stations"] = len(self._stations)

@@ -104,15 +104,16 @@ class PastCalls:
 
     async def running(self, _: web.Application) -> AsyncIterator[None]:
         """For as long as the API is served."""
-        task = asyncio.create_task(self._tend())
+        chores = self._tend(), self._keeping.holdings.take_over(self._keeping.folder)
+        tasks = [*map(asyncio.create_task, chores)]
         yield
-        task.cancel()
+        for task in tasks:
+            task.cancel()
         await self._gathering.close()
 
     async def _tend(self) -> None:
         for tick in count():
             try:
-                await self._keeping.store()
                 if not tick % _ROOM_EVERY_TICKS:
                     await self._keeping.check_room()
                 if self._craft.is_station:

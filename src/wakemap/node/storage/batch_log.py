@@ -77,7 +77,7 @@ class BatchLog:
     def __init__(
         self, records: Mapping[str, bytes], write: Write, recorder: Recorder | None = None
     ) -> None:
-        """`records` are the ledger's. The `recorder`'s open tallies last by the same log."""
+        """`records` are the ledger's. The `recorder`'s exact sums last by the same log."""
         self._records = {key: its for key, its in records.items() if key.startswith(_PREFIX)}
         self._write, self._recorder = write, recorder
         self.length = 0
@@ -90,10 +90,8 @@ class BatchLog:
         self._write(key, value)
 
     def checkpoint(self, learner: model.Learner, fine: bytes) -> None:
-        self.clear()
+        self.end()
         self._put("state", msgpack.encode((mark(fine), learner.state())))
-        if self._recorder:
-            self._recorder.checkpoint()
 
     def append(
         self, fine: bytes, batch: Packed, hint: model.Hint, place: BatchId | None = None
@@ -150,7 +148,9 @@ class BatchLog:
                 return
             yield logged
 
-    def clear(self) -> None:
+    def end(self) -> None:
+        if self._recorder:
+            self._recorder.checkpoint()
         for key in self._records:
             self._write(key, b"")
         self._records, self.length = {}, 0

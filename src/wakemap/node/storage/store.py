@@ -31,7 +31,7 @@ from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
 from wakemap.replication import SHELF, Whole, salvaged
 
-FORMAT = 8
+FORMAT = 9
 CHECKPOINTED = "place/checkpointed"
 """The record which says that there was a checkpoint, so that a missing one has been lost."""
 RESTORED = "restored"

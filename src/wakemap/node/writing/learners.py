@@ -83,6 +83,7 @@ class Learners:
         self._replay_s = 0.0
         """The processor time of the head's folds since the last checkpoint, in whichever boot."""
         self._fleet_time = model.FleetTime()
+        self.restored = asyncio.Event()
         self.failures = 0
         """Folds that the model failed on."""
 
@@ -98,6 +99,7 @@ class Learners:
                     break
                 self._replay_s += time.thread_time() - began_s
                 await asyncio.sleep(0)
+        self.restored.set()
 
     def _hint(self, key: int, body: bytes, generation: int) -> model.Hint:
         craft = self._craft
@@ -114,17 +116,12 @@ class Learners:
         except Exception:
             log.exception("the model failed on a batch, so it is not counted")
             self.failures += 1
-            self._seal()  # The log may have that batch.
+            if owner(fold.stream) == self._craft.me and self._has_folded:
+                self._log.end()  # It may have that batch.
             return None
         learner = (self._head if owner(fold.stream) == self._craft.me else self._retired).learner
         seen = learner.seen if learner and not fold.is_repeat else None
-        if self._recorder:
-            self._recorder.add(fold, generation, seen)
-        return folded
-
-    def _seal(self) -> None:
-        if self._recorder:
-            self._recorder.seal()
+        return self._recorder.add(fold, generation, seen, folded) if self._recorder else folded
 
     def _publish(self, fold: Fold, fine: bytes) -> bytes:
         if not fold.ends_step:
@@ -179,8 +176,6 @@ class Learners:
         learner = None if self._has_folded else self._log.replay(fine)
         if learner is None and fine:
             log.info("no learner here has made its statistics; going on from them alone")
-        if learner is None:
-            self._seal()
         if learner is None or self._log.length == MOST_BATCHES:
             self._checkpoint(learner := learner or anew(fine), fine)
         return learner

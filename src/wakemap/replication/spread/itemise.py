@@ -24,6 +24,8 @@ _ROWS: dict[type, str] = {
     wire.Keep: "keepers: whole",
     wire.Notes: "notes",
     wire.Errand: "tallies",
+    wire.Deposit: "deposits",
+    wire.Deposited: "deposits",
 }
 
 Whole = Callable[[frames.Piece], bytes]
@@ -99,4 +101,5 @@ def _of_advance(advance: wire.Advance) -> Iterator[tuple[str, int]]:
     whom = "keepers" if advance.afresh else "saves"
     yield f"{whom}: head", len(advance.fine)
     yield f"{whom}: piece", len(advance.piece) if isinstance(advance.piece, bytes) else 0
+    yield f"{whom}: draft", len(advance.draft)
     yield "saves: steps", sum(map(len, advance.steps))

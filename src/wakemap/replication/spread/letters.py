@@ -27,6 +27,7 @@ _LONG_EVERY_TRIES = 3  # A keeper that has not heard of this boot cannot read a 
 _EARLY_BEATS = 6
 _HURRIED_S = 0.15  # A save that follows so soon on the last was waiting for it.
 _SLOWEST_BYTES_S = 300  # A craft's share of a full channel.
+_ANSWERS = wire.Kept, wire.NeedWhole, wire.Notes, wire.Taken, wire.Deposited
 _SENT = 64  # A hub relays the saves of all its leaves.
 
 
@@ -97,7 +98,7 @@ class Letters:
                     remember(self._early, craft, (message, beats), _SENT)
                     return []
                 self._acks.on_append(craft, _name(message))
-            elif isinstance(message, wire.Kept | wire.NeedWhole | wire.Notes | wire.Taken):
+            elif isinstance(message, _ANSWERS):
                 self._long.pop(craft, None)
                 if isinstance(message, wire.Kept | wire.NeedWhole):
                     self._appends.on_answer(craft, message)

@@ -16,6 +16,8 @@ _RARELY = Odds(7, 1)
 _UNCHANGED, _FINE, _CHANGED = range(_KINDS := 3)
 """What a save has of its piece."""
 _CRAFT_BITS, _SHORT_BITS, _LONG_BITS = 6, 3, 6
+_WITH_DRAFTS = 0
+"""It comes before the number of readers, which is never 0. Format 8 does not have it."""
 
 
 class UsualSave(NamedTuple):
@@ -40,7 +42,9 @@ def pack(save: UsualSave) -> bytes:
         numbers.number(len(data), width)
         rest.append(data)
 
-    numbers.number(len(save.to), 2)
+    if has_drafts := any(advance.draft for advance in save.advances):
+        numbers.number(_WITH_DRAFTS, 2)
+    numbers.number(len(save.to) - has_drafts, 2)
     for last, craft in pairwise((-1, *save.to)):
         numbers.number(craft - last - 1, _CRAFT_BITS)
     numbers.below(LOWS, save.low)
@@ -52,6 +56,8 @@ def pack(save: UsualSave) -> bytes:
         for step in advance.steps:
             add(step, _SHORT_BITS)
         add(advance.fine, _LONG_BITS)
+        if has_drafts:
+            add(advance.draft, _SHORT_BITS)
         if isinstance(advance.piece, bytes):
             numbers.below(_KINDS, _CHANGED)
             add(advance.piece, _LONG_BITS)
@@ -61,22 +67,27 @@ def pack(save: UsualSave) -> bytes:
 
 
 def readers(data: bytes) -> list[int]:
-    return _crafts(Reader(data))
+    return _crafts(Reader(data))[0]
 
 
-def _crafts(numbers: Reader) -> list[int]:
-    gaps = [numbers.number(_CRAFT_BITS) + 1 for _ in range(numbers.number(2, wire.LONG_BYTES))]
-    return [end - 1 for end in accumulate(gaps)]
+def _crafts(numbers: Reader) -> tuple[list[int], bool]:
+    """And whether it has drafts."""
+    if has_drafts := (count := numbers.number(2, wire.LONG_BYTES)) == _WITH_DRAFTS:
+        count = 1 + numbers.number(2, wire.LONG_BYTES)
+    gaps = [numbers.number(_CRAFT_BITS) + 1 for _ in range(count)]
+    return [end - 1 for end in accumulate(gaps)], has_drafts
 
 
 def unpack(data: bytes) -> UsualSave:
     """Raises ValueError if it is malformed."""
     numbers, most = Reader(data), wire.LONG_BYTES
-    to, low, is_hurried = _crafts(numbers), numbers.below(LOWS), bool(numbers.likely(_RARELY))
+    to, has_drafts = _crafts(numbers)
+    low, is_hurried = numbers.below(LOWS), bool(numbers.likely(_RARELY))
     shapes, sizes = [], [CHECK_BYTES]
     for _ in range(numbers.number(0, wire.MAX_ADVANCES - 1) + 1):
         settled, steps = bool(numbers.likely(_RARELY)), numbers.number(0, most) + 1
         sizes += [numbers.number(width, most) for width in (*[_SHORT_BITS] * steps, _LONG_BITS)]
+        sizes.append(numbers.number(_SHORT_BITS, most) if has_drafts else 0)
         if (kind := numbers.below(_KINDS)) == _CHANGED:
             sizes.append(numbers.number(_LONG_BITS, most))
         shapes.append((settled, steps, kind))
@@ -89,8 +100,8 @@ def _advances(
     shapes: Iterable[tuple[bool, int, int]], fields: Iterator[bytes]
 ) -> Iterator[wire.Advance]:
     for settled, count, kind in shapes:
-        steps, fine = tuple(next(fields) for _ in range(count)), next(fields)
+        steps, fine, draft = tuple(next(fields) for _ in range(count)), next(fields), next(fields)
         if not all(steps):
             raise ValueError("an empty step")
         piece = next(fields) if kind == _CHANGED else kind == _FINE or None
-        yield wire.Advance(steps, fine, piece, settled)
+        yield wire.Advance(steps, fine, piece, settled, draft=draft)

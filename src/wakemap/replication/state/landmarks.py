@@ -65,7 +65,7 @@ def _boot_between(codec: Codec, base: Summary, goal: Summary) -> bytes | None:
 
 
 def _after_boot(codec: Codec, base: Summary, numbers: list[list[int]]) -> Summary:
-    """The head after more batches, one boot, and batches of one new feed."""
+    """The head after more batches, one boot, and batches of one new feed on the same days."""
     (serial,), (feed, is_whole), (before, after, rows, first_rows) = numbers
     stream = joined(owner(base.key), round_of(base.stream) + 1, serial)
     if max(before, after, rows, first_rows) >= COUNTS or stream > LAST_KEY:
@@ -75,6 +75,8 @@ def _after_boot(codec: Codec, base: Summary, numbers: list[list[int]]) -> Summar
     chain = base.chain.at(base.n + before, rows := codec.rows(base.body) + rows)
     chain = chain.linked(stream, () if is_whole else None, codec.window)
     chain = chain.after(Call(stream, feed, 1), rows + first_rows)
+    for dates in base.chain.links[-1].dates[-1:]:
+        chain = chain.dated(dates._replace(position=1))
     return Summary(base.key, epoch_of(stream), chain.n + after, chain)
 
 
