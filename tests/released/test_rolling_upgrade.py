@@ -141,6 +141,7 @@ def test_no_batch_day_name_or_place_is_lost(tmp_path, links):
 def test_the_days_that_lay_on_one_disk_get_their_keepers(tmp_path):
     old = previous.command()
     subprocess.run([*old, "init", tmp_path, "--craft=6", "--shore=1"], check=True)
+    subprocess.run([*old, "keys", tmp_path, "--add-operator=ann"], check=True)
     with LocalFleet(tmp_path, idle=True) as fleet:
         rolling, members = Rolling(fleet, Mock(), old), fleet.running.members
         tokens = [send(fleet, 0, day=0), send(fleet, 0, day=1), send(fleet, 1, day=2)]

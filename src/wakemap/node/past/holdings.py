@@ -63,12 +63,13 @@ class Holdings:
     def _packed(self, draft: bytes, index: int) -> bytes:
         return self._recorder.tallies(draft)[index]
 
-    def _drafts(self, craft: int | None) -> list[bytes]:
-        return [draft for its, draft in self._craft.drafts() if craft in (None, its)]
+    def _drafts(self, *crafts: int) -> list[bytes]:
+        return [draft for its, draft in self._craft.drafts() if its in crafts]
 
-    def drafts(self, craft: int | None = None) -> list[bytes]:
-        """As tallies."""
-        return [its for draft in self._drafts(craft) for its in self._recorder.tallies(draft)]
+    def drafts(self) -> list[bytes]:
+        """As tallies. Another craft that is heard gives its own, which are not rough."""
+        found = self._drafts(self.me, *self._craft.silent())
+        return [its for draft in found for its in self._recorder.tallies(draft)]
 
     def labels(self, craft: int) -> list[Label]:
         """Of its drafts."""
