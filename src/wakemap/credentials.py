@@ -17,6 +17,7 @@ from msgspec.structs import astuple
 from wakemap import rivals
 from wakemap.area import Area
 from wakemap.errors import WakemapError
+from wakemap.labels import Labels
 from wakemap.roster import Roster
 
 FORMAT = 1
@@ -64,6 +65,8 @@ class Bundle(msgspec.Struct, frozen=True):
     packed_coastline: bytes = b""
     peer_port: int = FIRST_PEER_PORT
     packed_hosts: bytes = b""
+    labels: Labels = {}
+    """Apart from the roster, so that an earlier release can read that, and name its format."""
 
     @property
     def hosts(self) -> dict[str, str]:
@@ -109,7 +112,7 @@ class Bundle(msgspec.Struct, frozen=True):
             raise WakemapError(_DAMAGED.format("its area or its secret is not the fleet's"))
 
     def sign_names(self, roster: Roster) -> bytes:
-        """A part of a roster with only these names, which any craft may sign. See `rivals`."""
+        """A part of a roster with only these names, which any craft may sign in format 8."""
         packed = msgspec.msgpack.encode((roster.all_labels, roster.namings or {}))
         return _NAMES + self.certificate + sign(self.private_key, b"names", zlib.compress(packed))
 

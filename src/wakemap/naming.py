@@ -2,11 +2,14 @@
 
 import re
 import unicodedata
+from collections.abc import Mapping
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from wakemap import labels
 from wakemap.errors import WakemapError
+from wakemap.labels import Label
 from wakemap.roster import Roster
 
 MOST_NAMES = 100
@@ -19,12 +22,12 @@ def named(roster: Roster, pattern: str, name: str | None) -> Roster:
     names = roster.pattern_names
     if not _PATTERN_ID.fullmatch(pattern):
         raise WakemapError(f"{pattern!r:.100} is no pattern's id; `wakemap patterns` lists them")
-    if name is None and pattern not in names:
+    if name is None and pattern not in (roster.values or names):  # A removal may be repeated.
         raise WakemapError(f"{pattern} has no name")
     name = None if name is None else plain(name)
-    if pattern not in names and len(names) >= MOST_NAMES:
+    if name and pattern not in names and len(names) >= MOST_NAMES:
         raise WakemapError(f"{MOST_NAMES} patterns have names; --remove one first")
-    return labelled(roster, pattern, name)
+    return labelled(roster, {pattern: name})
 
 
 def plain(name: str) -> str:
@@ -35,8 +38,13 @@ def plain(name: str) -> str:
     return name
 
 
-def labelled(roster: Roster, key: str, text: str | None) -> Roster:
-    """None takes the label away."""
-    labels = {id_: its for id_, its in (roster.all_labels | {key: text}).items() if its}
-    namings = roster.namings or {}
-    return replace(roster, labels=labels or UNSET, namings=namings | {key: namings.get(key, 0) + 1})
+def labelled(roster: Roster, texts: Mapping[str, str | None]) -> Roster:
+    """None takes a label away."""
+    if roster.format >= labels.FORMAT:
+        held, unused = roster.values or {}, Label(0, None)
+        new = {key: Label(held.get(key, unused).changes + 1, its) for key, its in texts.items()}
+        return replace(roster, values=labels.join(held, new) or UNSET)
+    old, namings = roster.all_labels, roster.namings or {}
+    namings = namings | {key: namings.get(key, 0) + 1 for key in texts}
+    kept = {key: its for key, its in {**old, **texts}.items() if its}
+    return replace(roster, labels=kept or UNSET, namings=namings)

@@ -1,22 +1,30 @@
-"""The fleet's named gates and zones: from GeoJSON, to GeoJSON, and as the roster holds them."""
+"""The fleet's named gates and zones: from GeoJSON, to GeoJSON, and as the roster holds them.
+
+Each is a label of its own, under its name without capitals, and one more label has their order.
+Format 8 has one label for all. That stays, for the places that have not changed since.
+"""
 
 import json
+import math
 import re
 import unicodedata
+import zlib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, NotRequired, TypedDict
 
 import msgspec
 import numpy as np
 
-from wakemap import naming
+from wakemap import labels, naming
 from wakemap.area import MARGIN_M, Area, Floats
 from wakemap.errors import WakemapError
 from wakemap.roster import PLACES, Roster
 
 MOST_PLACES, MOST_POINTS = 50, 600
-"""In all, since every change of the roster crosses the radios with them."""
+"""In all, since a craft that has been away may need them all by radio. A join may pass these."""
 MOST_POINTS_OF = {"gate": 32, "zone": 256}
+_EACH, _ORDER = f"{PLACES}/", f"{PLACES} in order"
 
 
 class Place(NamedTuple):
@@ -44,15 +52,48 @@ class Features(TypedDict):
     type: Literal["FeatureCollection"]
     features: list[Any]
     crs: NotRequired[Any]
+    seen: NotRequired[dict[str, int]]
+
+
+def folded(name: str) -> str:
+    """Places are told apart by this."""
+    return unicodedata.normalize("NFC", " ".join(name.split())).casefold()
 
 
 def of_roster(roster: Roster) -> list[Place]:
-    return msgspec.json.decode(roster.all_labels.get(PLACES, "[]"), type=list[Place])
+    texts = roster.all_labels
+    first = msgspec.json.decode(texts.get(PLACES, "[]"), type=list[Place])
+    found: dict[str, Place | None] = {folded(place.name): place for place in first}
+    for key, (_, text) in (roster.values or {}).items():
+        if key.startswith(_EACH):
+            place = msgspec.json.decode(text or "null", type=Place | None)
+            found[key.removeprefix(_EACH)] = place
+    in_order = dict.fromkeys([*texts.get(_ORDER, "").split("\n"), *found])
+    return [place for name in in_order if (place := found.get(name))]
 
 
 def in_roster(roster: Roster, places: list[Place]) -> Roster:
-    """They replace all that it had."""
-    return naming.labelled(roster, PLACES, msgspec.json.encode(places).decode() if places else None)
+    """They replace all that it had. Only the labels of those that differ are changed."""
+    if roster.format < labels.FORMAT:
+        return naming.labelled(roster, {PLACES: _text(places)})
+    old, new = ({folded(its.name): its for its in each} for each in (of_roster(roster), places))
+    changed = (name for name in old | new if old.get(name) != new.get(name))
+    roster = naming.labelled(roster, {_EACH + name: _text(new.get(name)) for name in changed})
+    is_in_order = of_roster(roster) == places
+    return roster if is_in_order else naming.labelled(roster, {_ORDER: "\n".join(new)})
+
+
+def _text(places: Place | list[Place] | None) -> str | None:
+    return msgspec.json.encode(places).decode() if places else None
+
+
+def checksums(places: list[Place]) -> dict[str, int]:
+    return {folded(place.name): zlib.crc32(msgspec.json.encode(place)) for place in places}
+
+
+def digest(roster: Roster) -> int:
+    """It changes with the places, and is 0 without any."""
+    return zlib.crc32((_text(of_roster(roster)) or "").encode())
 
 
 def geojson(places: list[Place]) -> dict[str, Any]:
@@ -74,12 +115,12 @@ def load(path: Path) -> dict[str, Any]:
         raise WakemapError(f"{path} is not GeoJSON ({error}); save it as that, in UTF-8") from None
 
 
-def of_geojson(given: dict[str, Any]) -> list[Place]:
-    """Only their form is checked. See `checked`."""
+def of_geojson(given: dict[str, Any], most: float = math.inf) -> list[Place]:
+    """Only their form is checked. See `replaced`."""
     features = [given] if given.get("type") == "Feature" else given.get("features")
     if not isinstance(features, list):
         raise WakemapError("that is no GeoJSON FeatureCollection; give features with a `name`")
-    if len(features) > MOST_PLACES:
+    if len(features) > most:
         raise WakemapError(f"that is {len(features)} places; a fleet has {MOST_PLACES} at most")
     places = []
     for number, feature in enumerate(features, 1):
@@ -134,15 +175,36 @@ def _degrees(points: Floats, crs: object) -> Floats:
     return (points - 360 * np.round(points / 360)).round(5)
 
 
-def checked(given: dict[str, Any], area: Area) -> list[Place]:
-    """The places of some GeoJSON, if `gate` and `zone` can answer for every one."""
+def replaced(roster: Roster, given: dict[str, Any], area: Area) -> Roster:
+    """Some GeoJSON replaces the places. If it says which it has `seen`, it spares later changes."""
+    held = of_roster(roster)
+    most_places, most_points = max(MOST_PLACES, len(held)), max(MOST_POINTS, _points(held))
+    wanted = {folded(its.name): its for its in _checked(of_geojson(given, most_places), area)}
+    seen, own = given.get("seen"), checksums([*wanted.values()])
+    if isinstance(seen, dict) and seen != own:  # One that is as it was read is being put back.
+        for place, (name, checksum) in zip(held, checksums(held).items(), strict=True):
+            if checksum != seen.get(name) and own.get(name) in (None, seen.get(name)):
+                wanted[name] = place
+    if len(wanted) > most_places:
+        raise WakemapError(f"others have added places meanwhile; a fleet has {MOST_PLACES} at most")
+    if (count := _points(wanted.values())) > most_points:
+        raise WakemapError(f"the places have {count:,} points; simplify them to {MOST_POINTS}")
+    return in_roster(roster, [*wanted.values()])
+
+
+def _points(places: Iterable[Place]) -> int:
+    return sum(len(place.lon) for place in places)
+
+
+def _checked(places: list[Place], area: Area) -> list[Place]:
+    """If `gate` and `zone` can answer for every one."""
     import shapely
 
-    places, water = of_geojson(given), shapely.box(0, 0, area.width_m, area.height_m)
-    names = [place.name.casefold() for place in places]
+    water = shapely.box(0, 0, area.width_m, area.height_m)
+    names = [folded(place.name) for place in places]
     for place in places:
         most, why = MOST_POINTS_OF[place.kind], ""
-        if names.count(place.name.casefold()) > 1:
+        if names.count(folded(place.name)) > 1:
             why = "is the name of two features; rename one"
         elif not (place.kind == "zone") + 2 <= len(place.lon) <= most:
             why = f"has {len(place.lon)} points; draw a {place.kind} with up to {most}"
@@ -154,6 +216,4 @@ def checked(given: dict[str, Any], area: Area) -> list[Place]:
             why = "crosses itself, or has no size; draw it again"
         if why:
             raise WakemapError(f"{place.name!r} {why}")
-    if (count := sum(len(place.lon) for place in places)) > MOST_POINTS:
-        raise WakemapError(f"the places have {count:,} points; simplify them to {MOST_POINTS}")
     return places

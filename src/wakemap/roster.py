@@ -4,6 +4,8 @@ from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
+from wakemap.labels import Labels
+
 CraftId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 16)]
 MOST_IDS = 1 << 16
 """That a fleet ever gives out."""
@@ -14,7 +16,7 @@ FIRST_FORMAT = 8
 LEAST_DATE = 1_000_000_000
 """A lower generation, or `Making.ms`, is an earlier release's serial number and no time."""
 PLACES = "places"
-"""The label that holds all named places. No pattern has this id. See `wakemap.places`."""
+"""Begins the key of every label of the named places, and no pattern's id. See `wakemap.places`."""
 
 
 class Making(NamedTuple):
@@ -53,7 +55,7 @@ class Roster(msgspec.Struct, frozen=True):
     discards: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     """Generations above 0, by the craft's name. See `generation`."""
     labels: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
-    """By a pattern's id, its name; and by `PLACES`, those."""
+    """Up to format 8: by a pattern's id, its name; and by `PLACES`, all of those."""
     added_hosts: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     """By name, for an authority whose folder is restored from before they were added."""
     ca: str | msgspec.UnsetType = msgspec.UNSET
@@ -84,11 +86,19 @@ class Roster(msgspec.Struct, frozen=True):
     shore: frozenset[int] | msgspec.UnsetType = msgspec.UNSET
     """See `stations`."""
     namings: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
-    """By label, how often it has changed. Of two texts, the greater count's holds."""
+    """Up to format 8: by label, how often it has changed. The greater count's text holds."""
     namer: int | msgspec.UnsetType = msgspec.UNSET
     """The craft that signed this in the authority's place, for an operator. It has only names."""
     time_zone: str | msgspec.UnsetType = msgspec.UNSET
     """Of the fleet's civil days, by its IANA name, unless that is UTC. It never changes."""
+    operators: frozenset[str] | msgspec.UnsetType = msgspec.UNSET
+    """From format 9: all for whom a key was made, so that a restored folder can renew those."""
+    values: Labels | msgspec.UnsetType = msgspec.UNSET
+    """From format 9: the names and places. They travel beside what is signed. See `rivals`."""
+
+    def without_labels(self) -> "Roster":
+        unset = msgspec.UNSET
+        return msgspec.structs.replace(self, labels=unset, namings=unset, values=unset)
 
     @property
     def named_at(self) -> int | None:
@@ -164,12 +174,13 @@ class Roster(msgspec.Struct, frozen=True):
 
     @property
     def all_labels(self) -> dict[str, str]:
-        return self.labels or {}
+        values = (self.values or {}).items()
+        return self.labels or {key: its.text for key, its in values if its.text}
 
     @property
     def pattern_names(self) -> dict[str, str]:
         """By pattern id. They are users' text."""
-        return {id_: name for id_, name in self.all_labels.items() if id_ != PLACES}
+        return {id_: name for id_, name in self.all_labels.items() if not id_.startswith(PLACES)}
 
     def name(self, craft: int) -> str:
         return self.names[craft] if craft < len(self.names) else default_name(craft)

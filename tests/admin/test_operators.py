@@ -26,6 +26,13 @@ def folder(tmp_path):
     return Authority.create(tmp_path / "fleet", 4, Area())
 
 
+@pytest.fixture
+def old_folder(folder):
+    """Of a fleet that still writes format 8."""
+    folder.set_format(8)
+    return folder
+
+
 def own_key(fleet, name):
     assert run("keys", fleet.folder, "--add-operator", name).exit_code == 0
     return (fleet.folder / f"operators/{name}.key").read_text().strip()
@@ -70,13 +77,23 @@ def test_a_restored_folder_can_revoke_a_key_that_it_did_not_make(folder, tmp_pat
     assert holder(restored, key) is None
 
 
+def test_a_restored_folder_renews_the_keys_of_operators_that_were_added_since(folder, tmp_path):
+    restored = Authority(shutil.copytree(folder.folder, tmp_path / "restored"))
+    own_key(folder, "ann")
+    restored.catch_up([Authority(folder.folder).signed_roster()])
+    said = run("keys", restored.folder, "--new", "operator", "--drop-old", "operator")
+    key = (restored.folder / "operators/ann.key").read_text().strip()
+    assert "ann" in said.output and holder(restored, key) == "ann"
+
+
 def renamed(folder, craft, held, pattern, name):
     bundle = Bundle.load(folder.bundle_folder(craft))
     named = naming.named(bundle.open_roster(held), pattern, name)
     return bundle.join_rosters(held, bundle.sign_names(named)).signed
 
 
-def test_names_that_were_given_apart_join_in_any_order_and_each_join_ranks_higher(folder):
+def test_in_format_8_names_join_in_any_order_and_each_join_ranks_higher(old_folder):
+    folder = old_folder
     folder.name_pattern(A, "Old")
     bundle, first = Bundle.load(folder.bundle_folder(0)), folder.signed_roster()
     east = renamed(folder, 0, first, B, "East")
@@ -95,7 +112,8 @@ def test_names_that_were_given_apart_join_in_any_order_and_each_join_ranks_highe
     assert bundle.join_rosters(held.signed, last := folder.signed_roster()).signed == last
 
 
-def test_many_changes_leave_one_part_and_outlast_a_command_that_missed_them(folder):
+def test_in_format_8_many_changes_leave_one_part_and_outlast_a_command(old_folder):
+    folder = old_folder
     held = folder.signed_roster()
     for number in range(40):
         held = renamed(folder, number % 4, held, A, f"Ferry {number}")
@@ -105,9 +123,14 @@ def test_many_changes_leave_one_part_and_outlast_a_command_that_missed_them(fold
     assert joined.roster.pattern_names == {A: "Ferry 39", B: "Tugs"}
 
 
-def test_no_name_is_taken_from_a_craft_that_is_shut_out_or_of_another_fleet(folder, tmp_path):
+@pytest.mark.parametrize("later_format", [8, 9])
+def test_no_name_is_taken_that_a_shut_out_or_foreign_craft_signs(
+    old_folder, tmp_path, later_format
+):
+    folder = old_folder
     bundle, held = Bundle.load(folder.bundle_folder(1)), folder.signed_roster()
     stolen = renamed(folder, 0, held, A, "Stolen")
+    folder.set_format(later_format)
     folder.retire(0)
     folder.shut_out({0})
     assert not bundle.join_rosters(stolen, folder.signed_roster()).roster.pattern_names
@@ -119,8 +142,8 @@ def test_no_name_is_taken_from_a_craft_that_is_shut_out_or_of_another_fleet(fold
 
 
 @pytest.mark.parametrize("in_range", [None, lambda *_: True], ids=["direct", "radio"])
-def test_names_cross_a_healed_partition_up_to_the_greatest_rank(in_range):
-    fleet = Fleet(6, 0, None, in_range)
+def test_in_format_8_names_cross_a_healed_partition_up_to_the_greatest_rank(in_range):
+    fleet = Fleet(6, 0, None, in_range, fleets_format=8)
     fleet.settle()
     fleet.partition(fleet.hosts[:3])
     for craft, pattern, count in (0, A, 1), (5, B, rivals.MOST_NAMINGS - 1):

@@ -9,11 +9,11 @@ import pytest
 from admin.commands import run, save_lane
 from calls import Caller, eventually
 
-from wakemap import places
+from wakemap import places, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.client import Operator
-from wakemap.credentials import Bundle
+from wakemap.errors import WakemapError
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.places import Place
@@ -116,28 +116,9 @@ def test_a_bad_file_names_the_cause_and_changes_nothing(folder, content, why):
     assert (folder / "fleet.json").read_bytes() == before
 
 
-def test_places_that_were_set_apart_join_alike_and_leave_patterns_names_alone(folder):
-    authority = Authority(folder)
-    authority.name_pattern("aaaa2222", "Ferry")
-    first, bundles = (
-        authority.signed_roster(),
-        [Bundle.load(authority.bundle_folder(k)) for k in (0, 1)],
-    )
-    sides = [
-        bundle.sign_names(places.in_roster(authority.roster(), [place]))
-        for bundle, place in zip(bundles, (GATE, ZONE), strict=True)
-    ]
-    one, other = (bundles[0].join_rosters(first, *order) for order in (sides, sides[::-1]))
-    assert one == other and places.of_roster(one.roster) in ([GATE], [ZONE])
-    authority.catch_up([one.signed])
-    authority.name_pattern("bbbb3333", "Tugs")
-    assert places.of_roster(authority.roster()) == places.of_roster(one.roster)
-    assert authority.roster().pattern_names == {"aaaa2222": "Ferry", "bbbb3333": "Tugs"}
-
-
-def test_the_most_places_take_under_6_kb_and_cross_a_line_of_radios(folder):
-    draw, authority = random.Random(0), Authority(folder)
-    most = [
+def most_places():
+    draw = random.Random(0)
+    return [
         Place(
             f"{draw.getrandbits(80):x}",
             "gate",
@@ -145,13 +126,77 @@ def test_the_most_places_take_under_6_kb_and_cross_a_line_of_radios(folder):
         )
         for _ in range(places.MOST_PLACES)
     ]
-    before = len(authority.signed_roster())
-    authority.set_places(most)
-    assert len(authority.signed_roster()) - before < 6000
+
+
+def gates(*names):
+    return [GATE._replace(name=str(name)) for name in names]
+
+
+def holding(*held):
+    return places.in_roster(Roster(1, (), format=9), [*held])
+
+
+def posted(roster, given, read=None):
+    """`read` is the roster that the caller's GeoJSON came from."""
+    seen = {"seen": places.checksums(places.of_roster(read))} if read else {}
+    return places.replaced(roster, places.geojson(given) | seen, Area())
+
+
+def test_changes_that_were_made_apart_all_hold():
+    (a, b, c, east, west), moved = gates(*"abc", "East", "West"), ZONE._replace(name="b")
+    first = holding(a, b, c)
+    one, other = posted(first, [b, c, east]), posted(first, [a, moved, c, west])
+    assert places.of_roster(rivals.join(one, other)) == [moved, c, east, west]
+    assert rivals.join(one, other) == rivals.join(other, one)
+
+
+def test_places_keep_their_files_order():
+    given = gates("m", "Z", "a")
+    assert places.of_roster(roster := holding(*given)) == given
+    assert places.of_roster(posted(roster, given[::-1])) == given[::-1]
+
+
+def test_names_that_differ_only_in_capitals_are_one_place():
+    (place,) = places.of_roster(rivals.join(holding(*gates("Bar")), holding(*gates("BAR"))))
+    assert places.folded(place.name) == "bar"
+    assert places.folded("BA\u0308R") == places.folded("b\u00e4r")
+
+
+def test_a_join_may_pass_the_limit_and_can_then_be_read_and_changed_but_not_added_to():
+    both = rivals.join(holding(*gates(*range(30))), holding(*gates(*range(30, 60))))
+    held = places.of_geojson(places.geojson(places.of_roster(both)))
+    assert len(held) == 60
+    assert places.of_roster(posted(both, [ZONE, *held[2:]])) == [ZONE, *held[2:]]
+    with pytest.raises(WakemapError, match="50 at most"):
+        posted(both, [ZONE, *held])
+
+
+def test_geojson_that_was_read_spares_what_others_have_changed_since():
+    (a, b, east, west), moved = gates(*"ab", "East", "West"), ZONE._replace(name="b")
+    read = holding(a, b)
+    since = posted(read, [a, moved, east], read)
+    assert places.of_roster(posted(since, [b, west], read)) == [moved, west, east]
+    assert places.of_roster(posted(since, [b, west])) == [b, west]
+    assert places.of_roster(posted(since, [a, b], read)) == [a, b]
+
+
+def test_the_places_of_format_8_stay_until_each_is_changed_and_a_late_gate_joins_them():
+    a, b, late, new = gates("b", "a", "late", "new")
+    old = places.in_roster(Roster(1, ()), [a, b])
+    upgraded = Roster(2, (), format=9, values=rivals.converted(old, prevails=True))
+    assert places.of_roster(upgraded) == [a, b]
+    both = rivals.join(posted(upgraded, [b, new]), posted(old, [a, b, late]))
+    assert places.of_roster(both) == [b, late, new]
+
+
+def test_the_most_places_take_under_6_kb_and_cross_a_line_of_radios():
+    most = most_places()
+    values = holding(*most).values
+    assert len(rivals.packed([], values)) < 6000
     fleet = Fleet(6, 0, None, lambda a, b: abs(a - b) <= 2)
     fleet.settle()
-    part = toy.sign_roster(places.in_roster(Roster(0, (), namer=0), most))
-    fleet.hosts[0].step(partial(Craft.offer_roster, signed=part))
+    signed = rivals.packed([toy.sign_roster(fleet.roster)], values)
+    fleet.hosts[0].step(partial(Craft.offer_roster, signed=signed))
     faces = [host.craft.face for host in fleet.hosts]
     assert fleet.clock.run_until(lambda: all(places.of_roster(f.roster) == most for f in faces), 30)
 

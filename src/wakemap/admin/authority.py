@@ -12,11 +12,12 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
-from wakemap import credentials, naming, places, rivals
+from wakemap import credentials, labels, naming, places, rivals
 from wakemap.admin import api_keys, catching_up, certificates, operators
 from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
 from wakemap.admin.folder import Folder, api_at
@@ -77,7 +78,7 @@ class Authority(Folder):
         """The retired craft that the command has seen do so."""
         self.clocks_ahead_s: list[float] = []
         """Of the craft that the command reached, beside this machine's."""
-        self.has_public_certificates = False
+        self.has_public_certificates = self.has_named = False
         self.measurements: dict[int, int] = {}
         """By craft, the most that any in reach has counted."""
 
@@ -166,7 +167,7 @@ class Authority(Folder):
             )
         with suppress(ValueError):  # `catch_up` names that.
             self._check_against(self.open_roster(bundle.roster))
-        return bundle.roster
+        return rivals.packed([bundle.roster], bundle.labels)
 
     def _check_against(self, signed: Roster) -> None:
         """What cannot be undone must be as this folder signed it."""
@@ -233,9 +234,11 @@ class Authority(Folder):
 
         `apis` are where craft say that they are. A roster of release 0.2.0 has no hosts.
         """
-        authority, before = credentials.public_key(self._held.signing_key), self.roster()
+        authority, before = credentials.public_key(self._held.signing_key), self._signed_content()
         try:
-            parts = {part for signed in set(signed_rosters) for part in rivals.parts(signed)}
+            values = rivals.labels_in(every := set(signed_rosters))
+            parts = {part for signed in every for part in rivals.parts(signed)}
+            had = self._held.labels
             open_one = partial(credentials.open_roster, authority)
             in_turn = sorted(parts, key=zlib.crc32, reverse=True)  # As craft choose between names.
             opened = {part: rivals.open_part(part, open_one) for part in in_turn}
@@ -252,7 +255,8 @@ class Authority(Folder):
             url = urlsplit(api)
             if len(before.names) <= craft < len(self._held.names) and url.scheme == "https":
                 self._held.hosts[craft] = self._held.hosts[craft] or url.hostname
-        now = self.roster()
+        if (now := self._signed_content()).format >= labels.FORMAT:
+            self._held.labels = labels.join(self._held.labels, values)
         tied = any(theirs.version >= now.version and theirs != now for theirs in rosters)
         if now != before or tied:
             if tied or now not in rosters:
@@ -266,6 +270,8 @@ class Authority(Folder):
             log.warning("%s was out of date, and has caught up with the fleet.", self.folder)
             for advice in catching_up.only_clocks_tell(self._held, before, self.folder):
                 log.warning("%s", advice)
+        elif self._held.labels != had:
+            self.save()
 
     def _enrol(self, name: str | None, host: str | None, is_station: bool) -> int:
         held, craft = self._held, len(self._held.names)
@@ -372,14 +378,18 @@ class Authority(Folder):
         """None takes its name away."""
         self._take_labels(naming.named(self.roster(), pattern, name))
 
-    def set_places(self, given: list[places.Place]) -> None:
-        self._take_labels(places.in_roster(self.roster(), given))
+    def set_places(self, geojson: dict[str, Any]) -> None:
+        self._take_labels(places.replaced(self.roster(), geojson, self.area))
 
     def _take_labels(self, named: Roster) -> None:
-        self._held.pattern_names, self._held.namings = named.all_labels, named.namings or {}
-        self._held.changed()
+        self._held.take_labels(named)
+        self.has_named = True
+        if named.format < labels.FORMAT:
+            self._held.changed()
 
     def set_format(self, fleets_format: int) -> None:
+        if (old := self.roster()).format < labels.FORMAT <= fleets_format:
+            self._held.take_labels(Roster(0, (), values=rivals.converted(old, prevails=True)))
         self._held.fleets_format = fleets_format
         self._held.changed()
 
@@ -409,7 +419,10 @@ class Authority(Folder):
         api_keys.drop_old(self._held, kind)
 
     def add_operator(self, name: str) -> None:
+        before = self.roster()
         operators.add(self._held, name)
+        if self.roster() != before:
+            self._held.changed()
 
     def revoke_operator(self, name: str) -> None:
         operators.revoke(self._held, name)

@@ -38,10 +38,9 @@ def merge(held: Secrets, theirs: Roster, clocks_ahead_s: Sequence[float]) -> Non
     held.stolen = both.stolen
     held.discards, held.fleets_format = dict(both.discards or {}), both.format
     held.discarded_at, held.confirmations = both.discarded_at or {}, both.confirmations or {}
-    unsent = mine.all_labels if theirs.version == mine.version else {}
-    held.version, held.pattern_names = both.version, both.all_labels | unsent
-    held.namings = both.namings or {}
-    held.ca = both.ca or ""
+    held.version, held.ca = both.version, both.ca or ""
+    held.operators = held.operators.union(both.operators or ())
+    held.take_labels(both)
     api_keys.take_in(held, both, clocks_ahead_s)
 
 

@@ -6,9 +6,10 @@ from typing import Any
 
 import msgspec
 
-from wakemap import credentials
+from wakemap import credentials, labels
 from wakemap.admin import certificates
 from wakemap.area import Area
+from wakemap.labels import Labels
 from wakemap.roster import FIRST_FORMAT, Confirmation, Making, Roster
 
 FLEET_FILE = "fleet.json"
@@ -37,10 +38,12 @@ class Secrets(msgspec.Struct):
     discarded_at: dict[str, list[Any]] = {}
     confirmations: dict[str, Confirmation] = {}
     pattern_names: dict[str, str] = {}
-    """The roster's `labels`, so the places too."""
+    """The roster's `labels` up to format 8, so the places too."""
     namings: dict[str, int] = {}
+    labels: Labels = {}
+    """Its `values`."""
     operators: frozenset[str] = frozenset()
-    """Those that this folder has made keys for, revoked or not."""
+    """Those for whom keys were made, revoked or not."""
     added_hosts: dict[str, str] = {}
     ca: str = ""
     packed_coastline: bytes = b""
@@ -103,7 +106,13 @@ class Secrets(msgspec.Struct):
             shore=self.stations or msgspec.UNSET,
             namings=dict(self.namings) or msgspec.UNSET,
             time_zone=self.time_zone,
+            operators=(self.fleets_format >= labels.FORMAT and self.operators) or msgspec.UNSET,
+            values=dict(self.labels) or msgspec.UNSET,
         )
+
+    def take_labels(self, roster: Roster) -> None:
+        self.pattern_names, self.namings = roster.labels or {}, roster.namings or {}
+        self.labels = roster.values or {}
 
     def changed(self) -> None:
         self.version += 1

@@ -22,7 +22,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from wakemap import credentials
+from wakemap import credentials, rivals
 from wakemap.admin import certificates
 from wakemap.admin.fleet_file import KEY_KINDS, Secrets
 from wakemap.area import Area
@@ -109,7 +109,14 @@ class Folder:
         return self._held.roster()
 
     def signed_roster(self) -> bytes:
-        return credentials.sign_roster(self._held.signing_key, self.roster())
+        """With the labels."""
+        return rivals.packed([self._signed_part()], self._held.labels)
+
+    def _signed_part(self) -> bytes:
+        return credentials.sign_roster(self._held.signing_key, self._signed_content())
+
+    def _signed_content(self) -> Roster:
+        return msgspec.structs.replace(self.roster(), values=msgspec.UNSET)
 
     def provision(self, craft: int) -> None:
         """A new craft's bundle, and its disk marked as new."""
@@ -128,12 +135,13 @@ class Folder:
             craft,
             private_key,
             credentials.sign_certificate(held.signing_key, craft, private_key),
-            self.signed_roster(),
+            self._signed_part(),
             held.hosts[craft],
             self._seeds(craft),
             held.packed_coastline,
             held.peer_port,
             self._packed_hosts(),
+            held.labels,
         )
         credentials.make_private_folder(folder)
         write_json(folder / BUNDLE_FILE, bundle)
@@ -195,13 +203,18 @@ class Folder:
 
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""
-        roster, land = self.signed_roster(), self._held.packed_coastline
+        roster, land = self._signed_part(), self._held.packed_coastline
         hosts = self._packed_hosts()
         for craft in self.serving():
             if (folder := self.bundle_folder(craft)).exists():
                 old, seeds = Bundle.load(folder), self._seeds(craft)
                 new = msgspec.structs.replace(
-                    old, roster=roster, packed_coastline=land, seeds=seeds, packed_hosts=hosts
+                    old,
+                    roster=roster,
+                    packed_coastline=land,
+                    seeds=seeds,
+                    packed_hosts=hosts,
+                    labels=self._held.labels,
                 )
                 if new != old:
                     write_json(folder / BUNDLE_FILE, new)

@@ -10,11 +10,14 @@ from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from wakemap import labels
 from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
 from wakemap.release import Release
+from wakemap.replication import QUORUM
+from wakemap.rivals import without_labels
 
 _NOBODY_TOLD = "No craft is known to run. If some do, tell one: wakemap keys %s --api URL"
 _NOT_CAUGHT_UP = "If %s is a restored copy, run `wakemap keys` before you hand out its files: %s"
@@ -99,7 +102,9 @@ def _catch_up(authority: Authority, reached: Sequence[Reply]) -> None:
     authority.measurements = dict(sorted(counts))
     cards = sorted(card for reply in reached for card in reply.formats)
     authority.newest_formats = {craft: newest for craft, _, newest in cards}
-    authority.catch_up((b64decode(reply.roster) for reply in reached), apis)
+    shuts_out = authority.roster().shuts_out
+    rosters = ((b64decode(reply.roster), shuts_out(reply.craft)) for reply in reached)
+    authority.catch_up((without_labels(its) if out else its for its, out in rosters), apis)
     if reached:
         authority.unaware = frozenset.intersection(*(reply.unaware for reply in reached))
         authority.note_silent(frozenset.intersection(*(reply.silent for reply in reached)))
@@ -121,7 +126,12 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     apis = {its.craft: api for api, its in reached.items() if its.craft in roster.handing_over}
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
     told = leaving.ask(roster.handing_over, roster=authority.signed_roster())
-    staying = list(calls.ask(staying, roster=authority.signed_roster())) if staying else []
+    waits = authority.has_named and roster.format >= labels.FORMAT
+    took = calls.ask(staying, roster=authority.signed_roster()) if staying else {}
+    crafts = {reply.craft for api, reply in reached.items() if api in took} - roster.stations
+    if waits and took and len(crafts) < QUORUM:  # The folder's is the third disk.
+        calls.ask([*took], roster=authority.signed_roster(), awaits_disks=True)
+    staying = list(took)
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
         return

@@ -13,7 +13,7 @@ from wakemap.area import MARGIN_M, Area
 from wakemap.cli._options import Decorator, Pair
 from wakemap.client import Operator
 from wakemap.errors import WakemapError
-from wakemap.places import Place
+from wakemap.places import Place, folded
 
 _ANGLE = r"(\d{1,3})°\s*([0-5]?\d(?:\.\d+)?)['\u2032]?\s*"
 _AS_PRINTED = re.compile(rf"(?<![\d.-]){_ANGLE}([NS])[\s,]*{_ANGLE}([EW])")
@@ -34,8 +34,8 @@ def find(operator: Operator, kind: str, words: Sequence[str]) -> dict[str, Any]:
     try:
         points = _degrees(click.get_current_context(), None, words)
     except click.BadParameter as error:
-        named, name = operator.places(), " ".join(" ".join(words).split()).casefold()
-        for place in (its for its in named if its.name.casefold() == name):
+        named, name = operator.places(), folded(" ".join(words))
+        for place in (its for its in named if folded(its.name) == name):
             if place.kind != kind:
                 raise WakemapError(
                     f"{place.name} is a {place.kind}; ask `wakemap {place.kind}`"

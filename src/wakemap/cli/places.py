@@ -27,6 +27,6 @@ def command(
     given = places.load(file) if file else None
     with changing(folder, apis, release=release) as authority:
         if given is not None:
-            authority.set_places(places.checked(given, authority.area))
+            authority.set_places(given)
     named = places.of_roster(authority.roster())
     click.echo(_ask.to_json(places.geojson(named)) if as_json else _places.listed(named))

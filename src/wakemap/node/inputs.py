@@ -92,6 +92,8 @@ class Decree(msgspec.Struct, omit_defaults=True):
     """The roster discards this craft's rows now."""
     after: bytes = b""
     """With `hand_over`, as the last reply gave it."""
+    awaits_disks: bool = False
+    """The reply is to wait until three disks have the roster, and be 503 if they do not."""
 
 
 class Positions(msgspec.Struct, kw_only=True):

@@ -79,13 +79,14 @@ class Revocations:
 
     def with_bundle(self) -> bytes:
         """The roster to start from."""
+        own = rivals.packed([self._bundle.roster], self._bundle.labels)
         try:
             with suppress(FileNotFoundError):
                 kept = rivals.revoking(self._path.read_bytes())
-                return self._bundle.join_rosters(self._bundle.roster, *kept).signed
+                return self._bundle.join_rosters(own, *kept).signed
         except (OSError, ValueError) as error:
             log.warning("ignoring %s: %s", self._path, error)
-        return self._bundle.roster
+        return own
 
     async def follow(
         self, held: Callable[[], SignedRoster], news: asyncio.Event, retry_s: float = 2.0

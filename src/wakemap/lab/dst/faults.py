@@ -12,6 +12,7 @@ from typing import Any
 from wakemap.lab.dst.clients import Reader
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.hosts import Disk, Host
+from wakemap.lab.dst.operators import Operators
 from wakemap.lab.dst.world import Weather
 from wakemap.replication import HEIRS, MOST_IN_FLIGHT, wire
 
@@ -31,7 +32,7 @@ class Faults:
     def __init__(self, fleet: Fleet) -> None:
         self.fleet, self.machines = fleet, dict(enumerate(fleet.hosts))
         self.readers = [Reader(fleet.checker) for _ in range(3)]
-        self._clock = fleet.clock
+        self._clock, self.operators = fleet.clock, Operators(fleet)
         self._backups: dict[int | None, Disk] = {None: Disk()}
         self._round = 0
 
@@ -78,6 +79,9 @@ class Faults:
             reader.read(random.choice(self.fleet.hosts))
 
         self._repeat("reads", mean_gap_s, once)
+
+    def name(self, mean_gap_s: float) -> None:
+        self._repeat("names", mean_gap_s, self.operators.name_any)
 
     def submit(self, machine: int, batches: int = 1) -> None:
         """A sensor outlasts its craft's machine."""

@@ -30,6 +30,7 @@ class Fleet:
         codec: Codec = toy.CODEC,
         limits: Limits = LIMITS,
         stations: int = 0,
+        fleets_format: int = FORMAT,
     ) -> None:
         """The last so many of `size` are `stations`."""
         self._kind, self._codec, self.limits = kind, codec, limits
@@ -43,8 +44,8 @@ class Fleet:
         self.sensors: list[Sensor] = []
         self.batches = count()
         self.checker.stations = shore = frozenset(range(size - stations, size))
-        self.roster = Roster(1, tuple(map(default_name, range(size))), shore=shore or UNSET)
-        self.roster = structs.replace(self.roster, format=FORMAT)
+        names = tuple(map(default_name, range(size)))
+        self.roster = Roster(1, names, shore=shore or UNSET, format=fleets_format)
         self._addresses = (f"10.0.0.{i}:1" for i in count())
         for craft in range(size):
             self._provision(craft)

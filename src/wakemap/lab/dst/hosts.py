@@ -25,6 +25,7 @@ from wakemap.replication import (
     Settings,
     Whole,
     is_page,
+    wire,
 )
 
 _MAX_HELD_EVENTS = 256
@@ -288,7 +289,7 @@ class Host:
             if craft.face.retired:
                 craft.bequeathing.heard(source)
             elif sender in craft.face.roster.retired:
-                craft.io.datagrams.append((ON_AIR + source, craft.farewell()))
+                craft.io.datagrams.append((ON_AIR + source, wire.encode(craft.estate.farewell())))
             else:
                 craft.receive_frame(sender, source, frame)
 

@@ -84,6 +84,7 @@ class Planner:
             self._do("checkpoint_every", machine, random.choice((2.0, 15.0)))
             self._load(machine)
         self._do("read", random.choice((0.3, 5.0)))
+        self._do("name", self._clock.generator("names").choice((0.7, 5.0)))
         self._repeat(0.5, lambda: self._back_up(random.choice(self._machines)))
         self._repeat(3.0, lambda: self._do("sell") if self._retired else None)
         self._clock.run(random.choice((0.0, 3.0, 3.0)))

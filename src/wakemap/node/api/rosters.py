@@ -7,6 +7,7 @@ from base64 import b64encode
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -14,9 +15,9 @@ from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
-from wakemap import model, naming, places, rivals
+from wakemap import labels, model, naming, places, rivals
 from wakemap.credentials import CRAFT_HEADER, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
@@ -29,6 +30,7 @@ from wakemap.replication import HandedOver, SignedRoster, Site, owner
 from wakemap.roster import Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
+_OTHERS_WAIT_S = 3.5  # Within their patience, and the client's.
 _T = TypeVar("_T")
 
 log = logging.getLogger(__name__)
@@ -138,11 +140,12 @@ class Rosters:
         items, after, confirmation = None, b"", None
         with self._driver as craft:
             try:
-                offered = self._check(decree.roster)
-                craft.offer_roster(decree.roster)
+                signed = decree.roster if is_signed else rivals.without_labels(decree.roster)
+                offered = self._check(signed)
+                craft.offer_roster(signed)
                 # A retired disk may know what a restored fleet has lost. Its batches still count.
                 held = self._held.roster
-                is_all = held == replace(offered, labels=held.labels, namings=held.namings)
+                is_all = held.without_labels() == offered.without_labels()
                 if not (is_all or decree.hand_over):
                     raise Refusal(
                         409, "the fleet has a newer roster; `wakemap keys DIR` catches up"
@@ -160,6 +163,8 @@ class Rosters:
             if decree.hand_over and craft.me in held.retired:
                 items, after = craft.bequeathing.items(decree.after)
         await self._durable()
+        if decree.awaits_disks:
+            await self._on_three_disks()
         return reply(request, shapes.RosterHeld(held.version, items, after, confirmation))
 
     async def _durable(self) -> None:
@@ -175,47 +180,55 @@ class Rosters:
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
 
+    async def _on_three_disks(self) -> None:
+        outcome = asyncio.Queue[bool]()
+        with self._driver as craft:
+            craft.holders.wait(_OTHERS_WAIT_S, outcome.put_nowait)
+        if not await outcome.get():
+            why = "three disks are not known to have the change, which spreads as links allow"
+            raise Refusal(503, f"{why}; repeat it in reach of two other craft")
+
     async def names(self, request: web.Request) -> web.Response:
         """The patterns' names."""
         return reply(request, Names(self._held.roster.pattern_names))
 
     async def name(self, request: web.Request) -> web.Response:
-        """Name a pattern for the whole fleet. The craft holds that durably, and spreads it."""
+        """Name a pattern for the whole fleet. The reply waits until three disks have that."""
         await self._label(request, Naming, lambda held, its: naming.named(held, *astuple(its)))
         return await self.names(request)
 
     async def places(self, request: web.Request) -> web.Response:
-        """The fleet's gates and zones, as GeoJSON."""
-        return reply(request, places.geojson(places.of_roster(self._held.roster)))
+        """The fleet's gates and zones, as GeoJSON. Leave `seen` in it when you post it back."""
+        held = places.of_roster(self._held.roster)
+        return reply(request, places.geojson(held) | {"seen": places.checksums(held)})
 
     async def set_places(self, request: web.Request) -> web.Response:
-        """Replace all places by some GeoJSON's. The craft holds that durably, and spreads it."""
-
-        def change(held: Roster, given: dict[str, Any]) -> Roster:
-            return places.in_roster(held, places.checked(given, self._bundle.area))
-
-        await self._label(request, dict[str, Any], change)
+        """Replace the places by some GeoJSON's. The reply waits until three disks have that."""
+        await self._label(request, dict[str, Any], partial(places.replaced, area=self._bundle.area))
         return await self.places(request)
 
     async def _label(
         self, request: web.Request, body: type[_T], change: Callable[[Roster, _T], Roster]
     ) -> None:
-        if not (operator := operator_of(request, self._held.roster)):
+        asked, bundle = await read_body(request, body), self._bundle
+        held = self._held  # Nothing is awaited from here to the change, so the key holds for it.
+        if not (operator := operator_of(request, held.roster)):
             why = "naming takes an operator's own key, from `wakemap keys DIR --add-operator NAME`"
             raise Refusal(403, why)
-        asked, bundle = await read_body(request, body), self._bundle
         if not self._driver.craft.ready:
             raise Refusal(503, "this craft is catching up, or retired; use another")
-        if rivals.unsigned_namings(bundle.join_rosters(self._held.signed)) >= rivals.MOST_NAMINGS:
+        is_old = held.roster.format < labels.FORMAT
+        if is_old and rivals.unsigned_namings(held.n) >= rivals.MOST_NAMINGS:
             raise Refusal(503, "names have changed too often; first have `wakemap keys DIR` run")
         try:
-            named = change(self._held.roster, asked)
+            named = change(held.roster, asked)
         except WakemapError as error:
             raise Refusal(422, str(error)) from None
         with self._driver as craft:
-            craft.offer_roster(bundle.sign_names(named))
+            parts = [bundle.sign_names(named)] if is_old else rivals.parts(held.signed)
+            craft.offer_roster(rivals.packed(parts, named.values or {}))
         log.info("%s names %.200r", operator, asked)
-        await self._durable()
+        await (self._durable() if is_old else self._on_three_disks())
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""

@@ -41,6 +41,7 @@ from typing import NamedTuple
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import msgpack
 
+from wakemap import rivals
 from wakemap.credentials import Bundle
 from wakemap.node.links import asides
 from wakemap.node.links.asides import Hello, Letter, Page, Signed
@@ -397,19 +398,20 @@ class Group:
             if not self._is_new(nonce):
                 return
             if is_alike:
-                reply_s = (len(self._core.roster().signed) + _REPLY_BYTES) * 8e-3 / self._kbit
+                reply_s = (len(self._told()) + _REPLY_BYTES) * 8e-3 / self._kbit
                 self._hush_until = now + min(TICK_S + reply_s, _LONGEST_HUSH_S)
             else:
                 ring.await_turn(now, self._slow)
 
     def _on_page(self, craft: int, page: Page, now: float) -> None:
-        if page.checksum == zlib.crc32(self._core.roster().signed):
+        if page.checksum == zlib.crc32(self._told()):
             return
         pages = self._pages.get(whose := (craft, page.checksum), {}) | {page.number: page.data}
         remember(self._pages, whose, pages, _MOST_ROSTERS)
         if len(pages) == page.count:
             del self._pages[whose]
-            self._core.offer_roster(b"".join(pages[number] for number in sorted(pages)))
+            signed = b"".join(pages[number] for number in sorted(pages))
+            self._core.offer_roster(rivals.without_labels(signed))
             if craft not in self._roster(now).retired:
                 self._ring.expect()
 
@@ -479,9 +481,13 @@ class Group:
             if ("answer", craft) in packets and craft not in roster.retired:
                 self._show_key(now)
 
+    def _told(self) -> bytes:
+        """The key need not wait for names and places, and a stolen craft must not read them."""
+        return rivals.without_labels(self._core.roster().signed)
+
     def _roster_pages(self) -> dict[tuple[str, int], bytes]:
         """A page's place says how many follow it."""
-        signed = self._core.roster().signed
+        signed = self._told()
         parts = [signed[at : at + _PAGE_BYTES] for at in range(0, len(signed), _PAGE_BYTES)]
         pages = (Page(zlib.crc32(signed), i, len(parts), part) for i, part in enumerate(parts))
         return {

@@ -11,18 +11,16 @@ from functools import cached_property, partial
 from itertools import chain
 from math import inf
 from typing import Any
-from zlib import crc32
 
 import msgspec
 
-from wakemap import model
+from wakemap import model, places
 from wakemap.area import Area
 from wakemap.node import shapes
 from wakemap.node.links import addresses
 from wakemap.node.reading import answers, sensing
 from wakemap.node.reading.snapshots import Snapshot
 from wakemap.replication import Face, Health, Site, owner
-from wakemap.roster import PLACES
 
 _STALE_S = 8.0  # Two heartbeats have been missed.
 _LAST_WATER_S = 300.0  # For so long, the map shows watched water as fresh.
@@ -149,7 +147,7 @@ def describe(
         "sensors_silent_s": silence.seconds,
         "sensors_heard": silence.known,
         "time_zone": craft.roster.time_zone or "UTC",
-        "places_digest": crc32(craft.roster.all_labels.get(PLACES, "").encode()),
+        "places_digest": places.digest(craft.roster),
     }
 
 
