@@ -48,7 +48,7 @@ def test_a_restored_folder_revokes_a_leaked_key_that_it_never_knew(
     lost, restored, _ = copies
     leaked = make(lost, 1, was_dropped)
     for _ in range(more_versions):
-        lost.name_pattern("abcd2345", "Ferry")
+        lost.set_format(lost.roster().format)  # Only its version rises.
     assert (fresh := make(restored, 2, drop=True)) != leaked
     assert met(lost, restored).roster.sensor_key_hashes == (key_hash(fresh),)
 

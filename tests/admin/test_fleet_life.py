@@ -199,9 +199,7 @@ def test_an_operator_cannot_ask_for_a_hand_over(fleet):
 def test_a_retired_craft_is_told_so_by_the_longest_roster(make_fleet):
     fleet, random = make_fleet(4), Random(1)
     with changing(fleet.folder, [fleet.running.craft[1].api]) as authority:
-        for letters in itertools.islice(itertools.product("ab", repeat=8), 100):
-            name = "".join(chr(random.randrange(0x4E00, 0x9FFF)) for _ in range(60))
-            authority.name_pattern("".join(letters), name)
+        authority._held.dropped_keys |= {random.randbytes(32).hex() for _ in range(500)}
         authority.retire(0)
         fleet.kill(0)
     for other in (1, 2, 3):

@@ -212,7 +212,7 @@ async def settling(call):
 async def rosters(call):
     authority = Authority(call.fleet.folder)
     old = authority.signed_roster()
-    authority.name_pattern("abcd2345", "Ferry")
+    authority.set_format(authority.roster().format)  # Only its version rises.
     for status, roster in (200, authority.signed_roster()), (409, old), (422, b"unsigned"):
         await call.expect(
             status, "PUT", "/v1/roster", {"roster": base64.b64encode(roster).decode()}
