@@ -88,6 +88,10 @@ class Calls:
 
     def resolve(self, apis: Sequence[str], pattern: str) -> str | None:
         """As `Operator.resolve` does. Craft of 0.9.0 cannot tell, so among them any id stands."""
+        return next(iter(self.ids(apis, pattern)), None)
+
+    def ids(self, apis: Sequence[str], pattern: str) -> list[str]:
+        """That of the pattern which has this one, and then its aliases."""
 
         async def ask(api: str) -> Attempt:
             async with client.session(None if is_public else self._ca) as http:
@@ -97,11 +101,12 @@ class Calls:
         is_public, trouble = self._authority.has_public_certificates, ""
         for attempt in (asyncio.run(ask(api)) for api in apis):
             if attempt.status in (200, 404):
-                return attempt.reply["pattern"]["id"] if attempt.status == 200 else None
+                found = attempt.reply.get("pattern")
+                return [found["id"], *found["aliases"]] if found else []
             trouble = trouble if attempt.status == 401 else attempt.error
         if trouble:
             raise WakemapError(f"no craft can look up the id ({trouble})")
-        return pattern
+        return [pattern]
 
     async def _signed_call(
         self, http: ClientSession, api: str, decree: Decree | None, path: str = _PATH

@@ -179,8 +179,15 @@ def discard(
             )
         if not yes and sys.stdin and sys.stdin.isatty():
             click.confirm("Take these out of the map, for good?", abort=True)
+        lanes = discarding.named_lanes(authority)
         discarding.discard(authority, crafts.keys())
     click.echo(f"Discarded what {', '.join(names)} measured so far. It now counts as `other`.")
+    try:
+        if lanes:
+            with _changing(folder, apis) as authority:
+                discarding.keep_names(authority, lanes)
+    except WakemapError as error:  # To fail now would invite a second discard.
+        click.echo(discarding.NAMES_UNCHECKED % error, err=True)
 
 
 @_change
