@@ -14,6 +14,8 @@ from wakemap.roster import Roster
 
 MOST_NAMES = 100
 LONGEST_NAME = 60
+TRIES = 3
+"""Of a command, at one craft. On a slow radio, three disks take longer than one call waits."""
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 
 
@@ -39,10 +41,11 @@ def plain(name: str) -> str:
 
 
 def labelled(roster: Roster, texts: Mapping[str, str | None]) -> Roster:
-    """None takes a label away."""
+    """None takes a label away. A repeat changes nothing, so that it can be confirmed."""
     if roster.format >= labels.FORMAT:
         held, unused = roster.values or {}, Label(0, None)
-        new = {key: Label(held.get(key, unused).changes + 1, its) for key, its in texts.items()}
+        changed = (key for key in texts if key not in held or held[key].text != texts[key])
+        new = {key: Label(held.get(key, unused).changes + 1, texts[key]) for key in changed}
         return replace(roster, values=labels.join(held, new) or UNSET)
     old, namings = roster.all_labels, roster.namings or {}
     namings = namings | {key: namings.get(key, 0) + 1 for key in texts}

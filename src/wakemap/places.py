@@ -53,6 +53,8 @@ class Features(TypedDict):
     features: list[Any]
     crs: NotRequired[Any]
     seen: NotRequired[dict[str, int]]
+    edits: NotRequired[dict[str, int]]
+    if_edits: NotRequired[dict[str, int]]
 
 
 def folded(name: str) -> str:
@@ -159,16 +161,26 @@ def _outline(geometry: Any) -> tuple[Literal["gate", "zone"], Floats]:
     raise WakemapError("it has neither a line, for a gate, nor a polygon, for a zone")
 
 
+def _system(crs: Any) -> str:
+    """GeoJSON of 2008 gives a name or a link, and its drafts a code."""
+    match crs:
+        case {"type": str(kind), "properties": {"code": code}}:
+            return f"{kind}:{code}"
+        case {"properties": {"name": name}} | {"properties": {"href": name}} | name:
+            return str(name)
+
+
 def _degrees(points: Floats, crs: object) -> Floats:
     """To about a metre. QGIS saves a layer in its own system, and names that first."""
-    if code := re.search(r"(EPSG|ESRI):(?:[\d.]*:)?(\d+)", str(crs)):
+    if crs:
         import pyproj
 
-        system = ":".join(code.groups())
         try:
+            if not re.fullmatch(r"[\w:/.,# -]{1,200}", system := _system(crs)):
+                raise pyproj.ProjError("a definition, which may name files")
             to_degrees = pyproj.Transformer.from_crs(system, 4326, always_xy=True)
         except pyproj.ProjError:
-            raise WakemapError(f"{system} is not known; save it in EPSG:4326") from None
+            raise WakemapError(f"{system:.200} is not known; save it in EPSG:4326") from None
         points = np.column_stack(to_degrees.transform(*points.T))
     if not (abs(points) <= (360, 90)).all():
         raise WakemapError("it is not in degrees of longitude, latitude; save it in EPSG:4326")

@@ -4,12 +4,13 @@ import shutil
 from base64 import b64encode
 
 import pytest
-from admin.commands import run
+from admin.commands import run, save_lane
 from calls import Caller, call, eventually
 
 from wakemap import naming, places, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
+from wakemap.client import AsyncOperator, Operator, Unavailable
 from wakemap.credentials import Bundle
 from wakemap.labels import Label
 from wakemap.places import Place
@@ -95,4 +96,66 @@ def test_calls_and_commands_say_when_three_disks_do_not_have_a_change(make_fleet
     assert status == 503 and "three disks" in reply["error"] and not is_saved_by_command()
     fleet.start(1)
     fleet.start(2)
-    eventually(lambda: name(None) == (200, {"names": {}}), 60)
+    eventually(lambda: name(None)[0] == 200, 60)
+    assert craft.get("/v1/names")[1]["names"] == {}
+
+
+def own_key(fleet):
+    assert run("keys", fleet.folder, "--add-operator", "ann").exit_code == 0
+    return (fleet.folder / "operators/ann.key").read_text().strip()
+
+
+@pytest.mark.long
+def test_a_late_copy_undoes_nothing_and_a_sessions_places_never_go_back(make_fleet, monkeypatch):
+    fleet = make_fleet(4, cuttable=True)
+    key, apis, posted = own_key(fleet), [its.api for its in fleet.running.craft], []
+    read = AsyncOperator.read
+
+    def recorded(self, path, body=None, *rest):
+        posted.extend([body] * bool(body))
+        return read(self, path, body, *rest)
+
+    monkeypatch.setattr(AsyncOperator, "read", recorded)
+    with Operator([apis[0], apis[3]], key, patience_s=60) as ann:
+        ann.set_places(gates("first"))
+    fleet.partition([[0, 1, 2], [3]])
+    with Operator(apis[0], key, patience_s=60) as ann:
+        ann.set_places(gates("second"))
+    assert call(apis[0], "POST", "/v1/places", key, posted[0])[0] == 409
+    with Operator([apis[0], apis[3]], key, patience_s=2) as ann:
+        assert [place.name for place in ann.places()] == ["second"]
+        fleet.kill(0)
+        with pytest.raises(Unavailable):
+            ann.places()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("named_at", [0, 3])
+def test_a_lane_keeps_its_name_when_the_rows_of_the_named_id_are_discarded(make_fleet, named_at):
+    fleet = make_fleet(6, cuttable=True)
+    key, finders = own_key(fleet), {at: Caller(fleet.running, at) for at in (0, 3)}
+
+    def listed(at=1):
+        return Caller(fleet.running, at).get("/v1/patterns?period=all")[1].get("patterns", [])
+
+    fleet.partition([[0, 1, 2], [3, 4, 5]])
+    for finder in finders.values():
+        save_lane(finder, 3000.0)
+    body = {"pattern": eventually(lambda: listed(named_at), 60)[0]["id"], "name": "Ferry"}
+    eventually(lambda: call(finders[named_at].api, "PUT", "/v1/names", key, body)[0] == 200, 60)
+    fleet.heal()
+    for at in range(6):
+        eventually(lambda at=at: [len(its["craft"]) for its in listed(at)] == [2], 60)
+    assert run("discard", fleet.folder, f"craft-00{named_at}", "--yes").exit_code == 0
+    eventually(lambda: [(len(its["craft"]), its["name"]) for its in listed()] == [(1, "Ferry")], 60)
+
+
+def test_a_command_says_when_another_copys_retirement_took_this_ones_craft(tmp_path, caplog):
+    first = Authority.create(tmp_path / "first", 3, Area())
+    second = Authority(shutil.copytree(first.folder, tmp_path / "second"))
+    first.retire(first.add("drone", None))
+    second.add("ferry", None)
+    for _ in range(3):
+        second.add_key("sensor")
+    second.catch_up([first.signed_roster(), second.signed_roster()])
+    assert "ferry is retired, since another copy" in caplog.text

@@ -22,6 +22,7 @@ from openapi_spec_validator import validate
 from released.test_released import HERE, unpacked
 from straight_lanes import crossing_lanes
 
+from wakemap import places
 from wakemap.admin.authority import Authority
 from wakemap.client import session
 from wakemap.credentials import Bundle
@@ -230,6 +231,9 @@ async def names(call):
     await call.expect(403, "POST", "/v1/places", NO_PLACES)
     for status, body in (400, b"{"), (413, b" " * 2**20 + b"{}"), (422, NAMING), (200, NO_PLACES):
         await call.expect(status, "POST", "/v1/places", body, key=key)
+    await call.expect(409, *put, NAMING | {"name": "Late", "if_edits": {}}, key=key)
+    gate = places.geojson([places.Place("Bar", "gate", [-4.0, -4.0], [53.8, 53.81])])
+    await call.expect(409, "POST", "/v1/places", gate | {"if_edits": {"places/bar": 1}}, key=key)
 
 
 async def a_full_disk(call):
@@ -314,6 +318,8 @@ async def a_lost_disk_and_no_coastline(call):
                 await asyncio.sleep(0.1)
     assert (await call.expect(503, "GET", "/v1/status"))["waiting_for"]
     await call.expect(404, "GET", "/v1/coastline")
+    for path in "/v1/names", "/v1/places":
+        await call.expect(503, "GET", path)
     await call.expect(503, "PUT", "/v1/names", NAMING, key=key)
     await call.expect(503, "POST", "/v1/places", NO_PLACES, key=key)
     await call.expect(503, "GET", "/v1/backup")

@@ -68,6 +68,9 @@ def folder(tmp_path):
         *((in_system(f"urn:ogc:def:crs:EPSG::{code}"), [GATE]) for code in (4326, 3857, 27700)),
         (in_system("urn:ogc:def:crs,crs:EPSG::32630,crs:EPSG::5701"), [GATE]),
         (in_system("urn:ogc:def:crs:ESRI::102013"), [GATE]),
+        (in_system("http://www.opengis.net/def/crs/EPSG/0/4230"), [GATE]),
+        (in_system("epsg:32630"), [GATE]),
+        (in_system(4230) | {"crs": {"type": "EPSG", "properties": {"code": 4230}}}, [GATE]),
         (collection(), []),
     ],
 )
@@ -95,6 +98,7 @@ def round_zone(name, corners):
         (feature(coordinates=[[float("nan"), 1], LINE[0]]), "not in degrees"),
         (feature(coordinates=[[4e5, 6e6], [5e5, 6e6]]), "not in degrees"),
         (collection(feature(), crs="EPSG:99"), "EPSG:99 is not known"),
+        (collection(feature(), crs="https://example.org/grid"), "grid is not known"),
         (feature(coordinates=[point[::-1] for point in LINE]), "longitude comes first"),
         (feature(coordinates=[[-3.5, 53.8], [-3.5, 53.9]]), "outside the area"),
         (feature(coordinates=[LINE[0]] * 2), "no size"),

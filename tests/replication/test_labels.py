@@ -10,6 +10,7 @@ from wakemap import naming, rivals
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.operators import Operators
+from wakemap.lab.dst.world import Weather
 from wakemap.labels import Label
 from wakemap.replication import Craft, wire
 from wakemap.roster import Roster
@@ -61,6 +62,18 @@ def test_a_name_is_confirmed_only_by_three_craft_whose_disks_work(in_range):
     fleet.clock.run(2)
     assert is_confirmed(fleet, operators, asked, "b")
     assert is_confirmed(fleet, operators, station, "c")
+
+
+def test_a_repeat_is_confirmed_where_a_round_trip_outlasts_one_call():
+    fleet, operators = settled(3)
+    asked, outcomes = fleet.hosts[0], []
+    fleet.network.set_weather(Weather(delay_s=0.5))
+    operators.name(asked, "a", "Ferry")
+    fleet.clock.run_until(lambda: operators.confirmed, 5)
+    for _ in range(10):
+        asked.step(lambda craft: craft.holders.wait(0.6, outcomes.append))
+        fleet.clock.run(0.7)
+    assert not outcomes[0] and any(outcomes)
 
 
 def test_the_end_of_a_chain_finds_its_disks_through_its_only_neighbour():

@@ -249,6 +249,8 @@ class Authority(Folder):
         if rosters:
             catching_up.take_in_craft(self._held, rivals.opened(parts, open_one).roster)
         for theirs in sorted(rosters, key=lambda roster: roster.version, reverse=True):
+            for advice in catching_up.retired_in_anothers_place(self.roster(), theirs, self.folder):
+                log.warning("%s", advice)
             catching_up.merge(self._held, theirs, self.clocks_ahead_s)
             self._check()
         for craft, api in apis.items():

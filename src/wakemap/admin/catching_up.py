@@ -44,6 +44,16 @@ def merge(held: Secrets, theirs: Roster, clocks_ahead_s: Sequence[float]) -> Non
     api_keys.take_in(held, both, clocks_ahead_s)
 
 
+def retired_in_anothers_place(mine: Roster, theirs: Roster, folder: Path) -> Iterator[str]:
+    """Certificates have only the id, so no craft could refuse the one and trust the other."""
+    for craft in sorted(c for c in theirs.retired - mine.retired if mine.disputes(theirs, c)):
+        yield (
+            f"{mine.name(craft)} is retired, since another copy of this folder gave its id to"
+            f" {theirs.name(craft)} and retired that. Put a new craft in its place: wakemap add"
+            f" {folder}"
+        )
+
+
 def only_clocks_tell(held: Secrets, before: Roster, folder: Path) -> Iterator[str]:
     """Of two copies of the folder, the one with the later clock prevails, right or wrong."""
     now = held.roster()

@@ -15,6 +15,7 @@ from wakemap.admin.authority import Authority
 from wakemap.admin.calls import Calls, Reply, Unreached, replies
 from wakemap.admin.retiring import Leaving, await_hand_over, warn_of_lost_hand_overs
 from wakemap.errors import WakemapError
+from wakemap.naming import TRIES
 from wakemap.release import Release
 from wakemap.replication import QUORUM
 from wakemap.rivals import without_labels
@@ -126,12 +127,9 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
     apis = {its.craft: api for api, its in reached.items() if its.craft in roster.handing_over}
     leaving = Leaving(earlier, {craft: api for craft, api in apis.items() if craft is not None})
     told = leaving.ask(roster.handing_over, roster=authority.signed_roster())
-    waits = authority.has_named and roster.format >= labels.FORMAT
-    took = calls.ask(staying, roster=authority.signed_roster()) if staying else {}
-    crafts = {reply.craft for api, reply in reached.items() if api in took} - roster.stations
-    if waits and took and len(crafts) < QUORUM:  # The folder's is the third disk.
-        calls.ask([*took], roster=authority.signed_roster(), awaits_disks=True)
-    staying = list(took)
+    staying = list(calls.ask(staying, roster=authority.signed_roster())) if staying else []
+    if staying and authority.has_named and roster.format >= labels.FORMAT:
+        _await_disks(authority, calls, {api: reached[api] for api in staying})
     hoped = roster.handing_over - authority.silent | told.keys()
     if not roster.handing_over:
         return
@@ -146,3 +144,12 @@ def _spread(authority: Authority, calls: Calls, earlier: Calls, reached: dict[st
         authority.shut_out(handed, have_handed_over=True)
         authority.save()
         calls.ask(staying, roster=authority.signed_roster())
+
+
+def _await_disks(authority: Authority, calls: Calls, told: dict[str, Reply]) -> None:
+    """The folder's is one of the three."""
+    if len({its.craft for its in told.values()} - authority.roster().stations) >= QUORUM:
+        return
+    decree = {"roster": authority.signed_roster(), "awaits_disks": True}
+    if not any(replies(asyncio.run(calls.attempts([*told], **decree))) for _ in range(TRIES)):
+        raise WakemapError("three disks are not known to have it, as too few craft are in reach")

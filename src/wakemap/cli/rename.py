@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec import msgpack
 
-from wakemap import places
+from wakemap import naming, places
 from wakemap.cli import _ask, _places
 from wakemap.cli._options import FILE
 from wakemap.client import ClientError, Endpoint, session
@@ -33,10 +34,12 @@ def command(
     if file or pattern is None or (name is None) != remove:
         raise click.UsageError("give ID and either NAME or --remove, or else only --places")
     with target.operator() as operator:
-        ids = meant(operator.resolve, [*asyncio.run(_call(target, "GET"))], pattern, remove)
+        held = operator.read("/v1/names")
+        ids = meant(operator.resolve, [*held["names"]], pattern, remove)
     for each in ids:
-        names = asyncio.run(_call(target, "PUT", {"pattern": each, "name": name}))
-    click.echo(listed(names))
+        body = {"pattern": each, "name": name, "if_edits": held.get("edits")}
+        held = asyncio.run(_put(target, body))
+    click.echo(listed(held["names"]))
 
 
 def meant(
@@ -57,16 +60,17 @@ def listed(names: dict[str, str]) -> str:
     return "\n".join(f"{id_}  {text}" for id_, text in names.items()) or "No pattern has a name."
 
 
-async def _call(target: _ask.Target, method: str, body: object = None) -> dict[str, str]:
+async def _put(target: _ask.Target, body: object) -> dict[str, Any]:
     """At the first craft that answers."""
     async with session(target.ca) as http:
         for api in target.apis:
-            data = msgpack.encode(body) if body else None
-            attempt = await Endpoint(http, api, target.key).call(
-                method, "/v1/names", _TIMEOUT_S, data
-            )
+            endpoint = Endpoint(http, api, target.key)
+            for _ in range(naming.TRIES):
+                attempt = await endpoint.call("PUT", "/v1/names", _TIMEOUT_S, msgpack.encode(body))
+                if attempt.status != 503:
+                    break
             if attempt.status == 200:
-                return dict(attempt.reply["names"])
+                return attempt.reply
             if 400 <= attempt.status < 500:
                 break
     raise ClientError(attempt.error, attempt.status, attempt.reply)

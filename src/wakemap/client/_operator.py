@@ -37,7 +37,7 @@ _ANY_READ = "/v1/area"
 """The cheapest that checks the key."""
 _LONG_READS, _LONG_BYTES = ("/v1/density", "/v1/flows", "/v1/grid", "/v1/gate", "/v1/zone"), 4096
 """A sound craft may take longer than any timeout to solve these, or a body so large."""
-_HOLDS = 3
+_HOLDS, _CONFLICTS = 3, 10
 _SLOW_S = 0.2
 """A failure that took longer is too dear to meet at one craft after another."""
 
@@ -166,6 +166,7 @@ class AsyncOperator(AsyncPast):
         self._version: dict[str, int] = {}
         """That of the last read."""
         self._left_out: list[str] = []
+        self._edits: dict[str, int] = {}
         self.lost: dict[str, int] = {}
         """The streams that it had seen up to these counts, which no craft has any more."""
 
@@ -190,7 +191,16 @@ class AsyncOperator(AsyncPast):
         return of_geojson(await self.read("/v1/places"))
 
     async def set_places(self, geojson: Mapping[str, Any]) -> None:
-        await self.read("/v1/places", geojson)
+        """The call names what it replaces, so a copy that comes late undoes no later change."""
+        seen = {"seen": (read := await self.read("/v1/places")).get("seen")}
+        for tries_left in reversed(range(_CONFLICTS)):
+            try:
+                await self.read("/v1/places", {**seen, **geojson, "if_edits": read.get("edits")})
+                return
+            except ClientError as error:
+                if error.status != 409 or not tries_left:
+                    raise
+            read = await self.read("/v1/places")
 
     async def patterns(self, period: Period = "present", *, at: Time = None) -> shapes.Patterns:
         return cast(shapes.Patterns, await self.read(with_period("/v1/patterns", period, at)))
@@ -350,6 +360,10 @@ class AsyncOperator(AsyncPast):
         return self._token
 
     def _take(self, reply: Reply, announced: Mapping[str, int], events: Mapping[str, str]) -> bool:
+        if "edits" in reply:  # Names and places have these in place of a token.
+            if any(reply["edits"].get(key, 0) < n for key, n in self._edits.items()):
+                return False
+            self._edits = reply["edits"]
         if "version" in reply:
             if not all(reflects(reply, stream, n) for stream, n in announced.items()):
                 return False

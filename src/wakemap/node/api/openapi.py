@@ -37,7 +37,8 @@ Replies = Mapping[int, tuple[str, type | str | None]]
 
 _OF_NAMING: Replies = {
     403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
-    503: ("The craft cannot take it now, or its disk does not have it.", Error),
+    409: ("Nothing changed, since `if_edits` is out of date.", Error),
+    503: ("The craft cannot take it now, or three disks are not known to have it. Retry.", Error),
 }
 _PARTICULAR: dict[str, Replies] = {
     "openFeed": {
@@ -71,6 +72,8 @@ _PARTICULAR: dict[str, Replies] = {
         400: ("A parameter is unknown or wrong. Or it takes a station.", Misdirected),
         503: ("The station cannot read its disk.", Error),
     },
+    "getNames": {503: ("The craft is not ready.", Error)},
+    "getPlaces": {503: ("The craft is not ready.", Error)},
     "putName": _OF_NAMING,
     "setPlaces": _OF_NAMING,
     "getHealth": {503: ("/v1/status says why not.", Unready)},

@@ -9,13 +9,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from aiohttp import web
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from wakemap import labels, model, naming, places, rivals
 from wakemap.credentials import CRAFT_HEADER, Bundle
@@ -27,26 +26,46 @@ from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
 from wakemap.node.writing.generations import Generations
 from wakemap.replication import HandedOver, SignedRoster, Site, owner
-from wakemap.roster import Roster
+from wakemap.roster import PLACES, Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 _OTHERS_WAIT_S = 3.5  # Within their patience, and the client's.
-_T = TypeVar("_T")
 
 log = logging.getLogger(__name__)
 
 
 class Naming(Struct):
-    """A pattern's id, and its name. Null takes the name away."""
+    """A pattern's id, and its name. Null takes the name away.
+
+    With the `edits` of a read as `if_edits`, it gets 409 if that name has changed since.
+    """
 
     pattern: str
     name: str | None
+    if_edits: dict[str, int] | None = None
 
 
 class Names(Struct):
-    """By the id that each was given to. It follows that id into any pattern that it joins."""
+    """By the id that each was given to. It follows that id into any pattern that it joins.
+
+    `edits` has a count for each name and place, which rises with each change of it.
+    """
 
     names: dict[str, str]
+    edits: dict[str, int]
+
+
+def _edits(roster: Roster) -> dict[str, int]:
+    return {key: its.changes for key, its in (roster.values or rivals.converted(roster)).items()}
+
+
+def _names(roster: Roster) -> Names:
+    return Names(roster.pattern_names, _edits(roster))
+
+
+def _places(roster: Roster) -> dict[str, Any]:
+    held = places.of_roster(roster)
+    return places.geojson(held) | {"seen": places.checksums(held), "edits": _edits(roster)}
 
 
 class Rosters:
@@ -188,44 +207,62 @@ class Rosters:
             why = "three disks are not known to have the change, which spreads as links allow"
             raise Refusal(503, f"{why}; repeat it in reach of two other craft")
 
+    def _ready_roster(self) -> Roster:
+        if not self._driver.craft.ready:
+            raise Refusal(503, "this craft is catching up, or retired; use another")
+        return self._held.roster
+
     async def names(self, request: web.Request) -> web.Response:
         """The patterns' names."""
-        return reply(request, Names(self._held.roster.pattern_names))
+        return reply(request, _names(self._ready_roster()))
 
     async def name(self, request: web.Request) -> web.Response:
         """Name a pattern for the whole fleet. The reply waits until three disks have that."""
-        await self._label(request, Naming, lambda held, its: naming.named(held, *astuple(its)))
-        return await self.names(request)
+        asked = await read_body(request, Naming)
+        change = partial(naming.named, pattern=asked.pattern, name=asked.name)
+        await self._label(request, asked, change, asked.pattern, asked.if_edits)
+        return reply(request, _names(self._held.roster))
 
     async def places(self, request: web.Request) -> web.Response:
         """The fleet's gates and zones, as GeoJSON. Leave `seen` in it when you post it back."""
-        held = places.of_roster(self._held.roster)
-        return reply(request, places.geojson(held) | {"seen": places.checksums(held)})
+        return reply(request, _places(self._ready_roster()))
 
     async def set_places(self, request: web.Request) -> web.Response:
-        """Replace the places by some GeoJSON's. The reply waits until three disks have that."""
-        await self._label(request, dict[str, Any], partial(places.replaced, area=self._bundle.area))
-        return await self.places(request)
+        """Replace the places by some GeoJSON's. The reply waits until three disks have that.
+
+        With the `edits` of a read as `if_edits`, it gets 409 if any place has changed since.
+        """
+        asked = await read_body(request, dict[str, Any])
+        change = partial(places.replaced, given=asked, area=self._bundle.area)
+        await self._label(request, asked, change, PLACES, asked.get("if_edits"))
+        return reply(request, _places(self._held.roster))
 
     async def _label(
-        self, request: web.Request, body: type[_T], change: Callable[[Roster, _T], Roster]
+        self,
+        request: web.Request,
+        asked: object,
+        change: Callable[[Roster], Roster],
+        prefix: str,
+        if_edits: object,
     ) -> None:
-        asked, bundle = await read_body(request, body), self._bundle
+        """`if_edits` holds for the labels with that `prefix`. So a late copy undoes nothing."""
         held = self._held  # Nothing is awaited from here to the change, so the key holds for it.
         if not (operator := operator_of(request, held.roster)):
             why = "naming takes an operator's own key, from `wakemap keys DIR --add-operator NAME`"
             raise Refusal(403, why)
-        if not self._driver.craft.ready:
-            raise Refusal(503, "this craft is catching up, or retired; use another")
-        is_old = held.roster.format < labels.FORMAT
+        is_old = self._ready_roster().format < labels.FORMAT
         if is_old and rivals.unsigned_namings(held.n) >= rivals.MOST_NAMINGS:
             raise Refusal(503, "names have changed too often; first have `wakemap keys DIR` run")
         try:
-            named = change(held.roster, asked)
+            named = change(held.roster)
         except WakemapError as error:
             raise Refusal(422, str(error)) from None
+        if named != held.roster and isinstance(if_edits, dict):
+            both = (now := _edits(held.roster)) | if_edits
+            if any(now.get(k) != if_edits.get(k) for k in both if str(k).startswith(prefix)):
+                raise Refusal(409, "that has changed since it was read; read it again")
         with self._driver as craft:
-            parts = [bundle.sign_names(named)] if is_old else rivals.parts(held.signed)
+            parts = [self._bundle.sign_names(named)] if is_old else rivals.parts(held.signed)
             craft.offer_roster(rivals.packed(parts, named.values or {}))
         log.info("%s names %.200r", operator, asked)
         await (self._durable() if is_old else self._on_three_disks())

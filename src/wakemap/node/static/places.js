@@ -6,6 +6,7 @@ import { near } from "./units.js";
 
 const SAME_DEG = 2e-6; // An address has six decimals.
 const LONGEST_LABEL = 30;
+const UNCONFIRMED = "Not confirmed: too few craft were in reach. The change spreads as they return, unless this craft is lost first.";
 
 export class Places {
   #map;
@@ -18,6 +19,8 @@ export class Places {
   /** What the click panel shows, and the place that it is, if any. */
   #sketch;
   #chosen;
+  /** The outlines whose last change too few disks had. The craft shows such a change all the same. */
+  #unconfirmed = new Set();
 
   constructor(map, session) {
     [this.#map, this.#session] = [map, session];
@@ -52,7 +55,7 @@ export class Places {
     byId("naming").hidden = !sketch.isShape;
     called.hidden = called.disabled = Boolean(this.#chosen);
     patch(save, this.#chosen ? "Remove from the places" : "Save");
-    why.value = "";
+    why.value = this.#unconfirmed.has(`${lon} ${lat}`) ? UNCONFIRMED : "";
     return this.#chosen?.name;
   }
 
@@ -77,24 +80,28 @@ export class Places {
     this.#map.fire("places");
   }
 
-  /** Adds the sketch, or removes the chosen place. The call replaces all places, so they are read just before it. */
+  /** Adds the sketch, or removes the chosen place. The call replaces the places that are read just before it. */
   async #save({ called, key, save, why }) {
     const [gone, { kind, outline }] = [this.#chosen, this.#sketch];
     if (gone && !confirm(`Remove “${gone.name}” for the whole fleet?`)) return;
     const line = outline.lon.map((lon, n) => [lon, outline.lat[n]]);
     const geometry = kind === "zone" ? { type: "Polygon", coordinates: [[...line, line[0]]] } : { type: "LineString", coordinates: line };
     const added = gone ? [] : [{ type: "Feature", properties: { name: called.value }, geometry }];
+    const where = `${outline.lon} ${outline.lat}`;
     save.disabled = true;
+    this.#unconfirmed.delete(where);
     try {
       const all = await this.#session.ask("v1/places");
       all.features = [...all.features.filter(({ properties }) => properties.name !== gone?.name), ...added];
       this.#show(await this.#session.ask("v1/places", all, encodeURI(key.value.trim())));
-      if (!gone) this.#pick(this.#places.at(-1));
-      [called.value, key.hidden] = [gone?.name ?? "", true];
+      if (!gone) this.#pick(this.#places[all.features.length - 1] ?? this.#places.at(-1));
+      [called.value, key.hidden] = ["", true];
     } catch ({ status, message }) {
       const isOfKey = status === 401 || status === 403;
       key.hidden &&= !isOfKey;
-      why.value = isOfKey ? "That takes an operator's own key, from “wakemap keys DIR --add-operator NAME”." : message;
+      if (message.includes("three disks")) this.#unconfirmed.add(where);
+      const cause = this.#unconfirmed.has(where) ? UNCONFIRMED : message.replace(/^feature \d+: /i, "");
+      why.value = isOfKey ? "That takes an operator's own key, from “wakemap keys DIR --add-operator NAME”." : cause;
     }
     save.disabled = false;
   }

@@ -12,43 +12,51 @@ from functools import partial
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
 from wakemap.replication.saving.placement import KEEPERS, Placement
-from wakemap.replication.state.registers import ROSTER_KEY
+from wakemap.replication.state.registers import ROSTER_KEY, Version
 
 _ASK_EVERY_S = 0.2
 _HOP_EVERY_S = 1.0
+_KEPT_S = 60.0
+"""A repeated call goes on from the answers so far. On a slow radio they outlast one call."""
 
 
 @dataclass(slots=True)
-class _Wait:
-    done: Callable[[bool], None]
+class _Round:
+    version: Version
     began: float
-    patience_s: float
     ask_at: float
     holders: set[int] = field(default_factory=set)
+    callers: list[tuple[float, Callable[[bool], None]]] = field(default_factory=list)
+    """Each with the end of its patience."""
 
 
 class Holders(Part):
     def __init__(self, shared: Shared, placement: Placement) -> None:
         super().__init__(shared)
         self._placement = placement
-        self._waits: dict[int, _Wait] = {}
+        self._rounds: dict[int, _Round] = {}
 
     def wait(self, patience_s: float, done: Callable[[bool], None]) -> None:
         """`done` is called once, with whether they have."""
-        nonce, now = self._io.random.getrandbits(32), self._io.now
-        self._waits[nonce] = _Wait(done, now, patience_s, now + _ASK_EVERY_S)
+        version, now = self._replica.version(ROSTER_KEY), self._io.now
+        same = (nonce for nonce, its in self._rounds.items() if its.version == version)
+        nonce = next(same, self._io.random.getrandbits(32))
+        round_ = self._rounds.setdefault(nonce, _Round(version, now, now + _ASK_EVERY_S))
+        round_.callers.append((now + patience_s, done))
         self._io.when_durable(partial(self.on_held, wire.RosterHeld(nonce, self._members.me, ())))
 
     def tick(self) -> None:
         now, me = self._io.now, self._members.me
-        for nonce, wait in [*self._waits.items()]:
-            if now > wait.began + wait.patience_s:
-                self._waits.pop(nonce).done(False)
-            elif now >= wait.ask_at:
-                wait.ask_at = now + max(_ASK_EVERY_S, self._peers.rtt_s)
-                hops = min(int((now - wait.began) / _HOP_EVERY_S), wire.MAX_HOPS)
+        for nonce, round_ in [*self._rounds.items()]:
+            while round_.callers and now > round_.callers[0][0]:
+                round_.callers.pop(0)[1](False)
+            if round_.callers and now >= round_.ask_at:
+                round_.ask_at = now + max(_ASK_EVERY_S, self._peers.rtt_s)
+                hops = min(int((now - round_.began) / _HOP_EVERY_S), wire.MAX_HOPS)
                 question = wire.AskRoster(nonce, *self._replica.version(ROSTER_KEY), (me,), hops)
-                self._ask(question, () if hops else wait.holders)
+                self._ask(question, () if hops else round_.holders)
+            elif not round_.callers and now > round_.began + _KEPT_S:
+                del self._rounds[nonce]
 
     def _ask(self, question: wire.AskRoster, but: Iterable[int]) -> None:
         near = sorted(self._peers.up.keys() - {*but})
@@ -67,8 +75,9 @@ class Holders(Part):
         members = self._members
         if held.path:
             self._peers.tell(held.path[-1], wire.RosterHeld(held.nonce, held.craft, held.path[:-1]))
-        elif wait := self._waits.get(held.nonce):
-            wait.holders.add(held.craft)
-            crafts = wait.holders - members.roster.stations - members.roster.retired
-            if self._placement.are_enough(crafts, members.me):
-                self._waits.pop(held.nonce).done(True)
+        elif round_ := self._rounds.get(held.nonce):
+            round_.holders.add(held.craft)
+            crafts = round_.holders - members.roster.stations - members.roster.retired
+            if round_.callers and self._placement.are_enough(crafts, members.me):
+                for _, done in self._rounds.pop(held.nonce).callers:
+                    done(True)
