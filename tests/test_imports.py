@@ -19,7 +19,7 @@ LAYERS = [
     {"changes", "credentials", "gis", "past_replies", "places", "ranges"},
     {"naming", "release", "rivals", "replies", "tracks"},
     {"batch", "roster", "velocities"},
-    {"area", "errors", "identity", "labels"},
+    {"area", "damage", "errors", "identity", "labels"},
 ]
 DEPTH = {name: depth for depth, names in enumerate(LAYERS) for name in names}
 FACES = {"model": model.__all__, "replication": replication.__all__}

@@ -1,11 +1,13 @@
 """Which days a station leaves open for the craft that it does not hear."""
 
 import time
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from history.lanes import GRID, MONDAY
 
+from wakemap.history import summaries
 from wakemap.history.accounts import Account
 from wakemap.node.past.absences import Absences
 
@@ -24,7 +26,7 @@ class Fleet:
         self.boot()
 
     def boot(self):
-        self.absences = Absences(self, GRID, self._folder)
+        self.absences = Absences(self, GRID, self._folder, partial(summaries.describe, GRID))
         self.absences.keep()
 
     def silent(self):

@@ -100,12 +100,36 @@ def test_a_lost_call_does_not_hold_a_small_fleet_up_for_a_minute(lost, most_s):
     assert first_reply_s(lost) <= first_reply_s(set()) + most_s
 
 
+def test_a_call_to_anyone_brings_one_answer_from_beyond_members_that_have_none():
+    square = Square(260_003, loss=0.1)
+    square.calling.call({relay.ANYONE: b""}, square.near(0))
+    holders, found = {30, 40, 48}, []
+    for now in range(60):
+        for member, own in enumerate(square.relays):
+            told, square.told[member] = square.told[member], []
+            own.tick(now, told, square.near(member))
+            while own.requests:
+                trip, _ = own.requests.pop()
+                if member in holders:
+                    own.answer(trip, bytes([member]))
+        found += square.calling.replies(now)
+    assert [(craft, reply[0] in holders) for craft, reply in found] == [(relay.ANYONE, True)]
+
+
 def ashore(fleet):
     """The station hears only the last two craft. So the first two are two hops from it."""
     with station(fleet, token=send(fleet, 0, day=1)) as operator:
         at_first = operator.past_gate(FIRST, LAST, **GATE)
     assert at_first["hours"] == 0.25 or "2026-01-06" in [its["day"] for its in at_first["missing"]]
     assert as_sent(whole(fleet, token=send(fleet, 1, day=2)), 0, 0.25, 0.25, 0)
+    with station(fleet, token=send(fleet, 0, day=3, count=2)) as operator:
+        missing = operator.past_gate(FIRST, LAST, **GATE)["missing"]
+    assert {its["day"] for its in missing if "unheard" not in its} <= {LAST}
+    fleet.kill(4)
+    token = send(fleet, 1, day=0)
+    fleet.kill(1)  # Only its keepers can now give that day.
+    fleet.start(4)
+    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0.017)
 
 
 @pytest.mark.long

@@ -7,14 +7,15 @@ answer has, and how often.
 import os
 from collections import Counter
 from functools import partial
-from itertools import count
+from itertools import chain, count
 from random import Random
 
 import pytest
 from msgspec import msgpack
 
-from wakemap.history import accounts, drafts, summaries
-from wakemap.history.archive import Archive, Cursor
+from wakemap.history import accounts, drafts, summaries, tally
+from wakemap.history.archive import Archive
+from wakemap.history.lacks import lacks
 from wakemap.lab.dst import days, storm, toy
 from wakemap.lab.dst.checker import SURVIVED
 from wakemap.lab.dst.days import FIRST_DAY
@@ -64,14 +65,39 @@ class Stations:
                     found += days.served(craft)
             for other in self._running(stations=True):
                 if self._random.random() < chance:
-                    found += self._archive(other).page(Cursor()).tallies
+                    found += chain.from_iterable(self._archive(other).contents())
+            wanted = self._wanted(archive, station.craft.face)
+            found = [
+                its
+                for its in found
+                if any(
+                    map(
+                        tally.decode(its).label.reaches,
+                        wanted.get(tally.decode(its).label.craft, ()),
+                    )
+                )
+            ]
             archive.add(self._random.sample(found, len(found)))
             station.step(partial(self._admit, archive))
 
     def _admit(self, archive, core):
         if core.heard.keep(core.face.changes):
-            waiting = archive.waiting(0).items()
-            archive.admit({key: its for key, its in waiting if summaries.has(core.face, its)})
+            for craft in archive.crafts():
+                archive.admit(summaries.admissible(core.face, craft, archive.waiting(0, craft)))
+
+    def _lacks(self, archive, face, craft):
+        counts, dates = face.counts_since(craft, 0) or {}, face.dates(craft, 0) or {}
+        return lacks(counts, dates, archive.positions(craft, 0))
+
+    def _wanted(self, archive, face):
+        """A station gets only what it names."""
+        return {
+            craft: [
+                *self._lacks(archive, face, craft).spans,
+                *accounts.account(archive.entries(craft), self._truth.discards[craft]).contested,
+            ]
+            for craft in face.readings
+        }
 
     def _counted(self, archive, own):
         found = Counter()
@@ -81,8 +107,8 @@ class Stations:
             found.update({its: n for its, n in self._batches[key].items() if its[1] == day})
         return found
 
-    def _missing(self, own, reading, shown):
-        rows = accounts.missing(own, reading, self._truth.describe, shown, DAYS).tolist()
+    def _missing(self, own, reading, shown, known=()):
+        rows = accounts.missing(own, reading, self._truth.describe, shown, DAYS, known).tolist()
         return {day: its for day, its in zip(DAYS, rows, strict=True) if its >= 0}
 
     def check(self):
@@ -105,7 +131,9 @@ class Stations:
                 assert all(truth.days[batch] == day for batch, day in counted)
                 assert all(truth.generations[batch] == own.generation for batch, _ in counted)
                 assert lacking <= Counter(missing), "an answer lacks rows in silence"
-                answer[craft] = counted, self._missing(own, reading, [])
+                known = self._lacks(archive, station.craft.face, craft).dated
+                answer[craft] = counted, (missing := self._missing(own, reading, [], known))
+                assert lacking <= Counter(missing), "the summary's dates leave a lacking day out"
             answers.append(answer)
         return answers
 

@@ -26,7 +26,6 @@ from wakemap import places
 from wakemap.admin.authority import Authority
 from wakemap.client import session
 from wakemap.credentials import Bundle
-from wakemap.history.archive import Cursor
 from wakemap.lab.launcher import LocalFleet
 from wakemap.node.api.openapi import document
 from wakemap.node.past import messages
@@ -342,17 +341,21 @@ async def a_station(call):
     await call.expect(200, "GET", "/v1/events", craft=3, query="since=7")
     assert "ask shore-000" in (await call.expect(400, "GET", "/v1/events"))["error"]
     bundle = Bundle.load(call.fleet.folder / "bundles/shore-000")
-    asked, tallies = messages.sealed(bundle, messages.TallyRequest(0, b"", Cursor())), "/v1/tallies"
+    asked, tallies = (
+        messages.sealed(bundle, messages.TallyRequest(0, b"", messages.Cursor())),
+        "/v1/tallies",
+    )
     await call.expect(200, "POST", tallies, asked)
     await call.expect(401, "POST", tallies, asked, craft=1)
-    (archive := Path(call.fleet.running.craft[0].data, "history.db")).unlink()
-    archive.symlink_to("nowhere/history.db")
-    await call.expect(503, "POST", tallies, asked)
     call.fleet.kill(3)
     Path(call.fleet.running.shore[0].data, "events.jsonl").mkdir()
+    (archive := Path(call.fleet.running.shore[0].data, "history.db")).unlink(missing_ok=True)
+    archive.symlink_to("nowhere/history.db")
     call.fleet.start(3)
     await asyncio.to_thread(call.fleet.wait_ready, [3])
     await call.expect(503, "GET", "/v1/events", craft=3)
+    asked = messages.sealed(bundle, messages.TallyRequest(3, b"", messages.Cursor()))
+    await call.expect(503, "POST", tallies, asked, craft=3)
 
 
 def test_the_document_is_valid_and_has_exactly_the_servers_routes():

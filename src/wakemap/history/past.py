@@ -1,51 +1,44 @@
-"""A station's past: the accounts of its archive, and the table of each day.
+"""A station's past: the accounts of its archive, and what the days' tables say of a place."""
 
-A table is a file of `history.days/`, named for the tallies in it. It is made again if they change,
-or if it is gone.
-"""
-
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from wakemap.credentials import make_private_folder, write_private
 from wakemap.history import tables
 from wakemap.history.accounts import Account, account
 from wakemap.history.archive import Archive
-from wakemap.history.grid import Grid
+from wakemap.history.grid import Grid, Ints
 from wakemap.history.places import Place, Total
+from wakemap.history.table_files import TableFiles
 from wakemap.history.tables import HOURS, LAST_S, Table
 
 
 class Told(NamedTuple):
     whole: dict[str, Any]
     periods: list[dict[str, Any]]
-    accounts: Mapping[int, Account]
-    """From which that was told."""
-    days: list[int]
-    """All that have a tally, in order."""
 
 
 class Past:
     """For the archive's thread. `generations` are always the roster's, by craft."""
 
     def __init__(self, grid: Grid, archive: Archive, folder: Path) -> None:
-        self._grid, self._archive, self._folder = grid, archive, folder / "history.days"
+        self._grid, self._archive, self._files = grid, archive, TableFiles(grid, folder)
         self._accounts: dict[int, Account] = {}
         self._generations: Mapping[int, int] = {}
         self._opening = -1
         self._keys: dict[int, int] = {}
         """By day, that of the tallies which count."""
+        self.days: list[int] = []
+        """All that have any, in order."""
 
     def accounts(self, generations: Mapping[int, int]) -> Mapping[int, Account]:
         """Later calls change none that this has returned."""
         archive = self._archive
         if self._opening != (opening := archive.open()):
             archive.changed.update(archive.crafts())
-            self._accounts, self._keys, self._opening = {}, {}, opening
+            self._accounts, self._keys, self.days, self._opening = {}, {}, [], opening
         archive.changed.update(dict(generations.items() - self._generations.items()))
         self._generations = generations
         for craft in [*archive.changed]:
@@ -55,54 +48,61 @@ class Past:
                 self._keys[day] = self._keys.get(day, 0) ^ key
             self._accounts = self._accounts | {craft: new}
             archive.changed.remove(craft)
-        self._keys = {day: key for day, key in self._keys.items() if key}
+            if not archive.changed:
+                self._keys = {day: key for day, key in self._keys.items() if key}
+                self.days = sorted(self._keys)
         return self._accounts
 
     def ask(self, place: Place, periods: Sequence[range], generations: Mapping[int, int]) -> Told:
         """What a place has had in each of some spans of days, and in all of them together."""
-        accounts, at = self.accounts(generations), place.squares
-        whole, found = Total(np.zeros((len(at), tables.COLUMNS)), np.zeros(len(at))), []
+        self.accounts(generations)
+        return next(filter(None, self.asking(place, periods)))
+
+    def asking(self, place: Place, periods: Sequence[range]) -> Iterator[Told | None]:
+        """The same. It yields None after each day's work, so that questions can take turns."""
+
+        def nothing() -> Total:
+            return Total(np.zeros((len(at), tables.COLUMNS)), np.zeros(len(at)))
+
+        at, found = place.squares, []
+        whole, blank = nothing(), place.figures(nothing())
         for days in periods:
-            total = Total(np.zeros(whole.sums.shape), np.zeros(len(at)))
-            for day in filter(self._keys.__contains__, days):
-                rows = place.of_day(self._table(day).take(at, axis=0))
-                np.add(total.sums, rows, out=total.sums)
-                last_t = rows[:, LAST_S].astype(float).round() + self._grid.start(day)
-                np.copyto(total.last_t, last_t, where=rows[:, HOURS] > 0)
-            found.append(place.figures(total))
-            np.add(whole.sums, total.sums, out=whole.sums)
-            np.maximum(whole.last_t, total.last_t, out=whole.last_t)
-        figures = found[0] if len(found) == 1 else place.figures(whole)
-        return Told(figures, found, accounts, sorted(self._keys))
+            total = None
+            for day in days:
+                if day in self._keys and (rows := self._rows(day, at)).any():
+                    total, rows = total or nothing(), place.of_day(rows)
+                    np.add(total.sums, rows, out=total.sums)
+                    last_t = rows[:, LAST_S].astype(float).round() + self._grid.start(day)
+                    np.copyto(total.last_t, last_t, where=rows[:, HOURS] > 0)
+                yield None
+            found.append(place.figures(total) if total else blank)
+            if total:
+                np.add(whole.sums, total.sums, out=whole.sums)
+                np.maximum(whole.last_t, total.last_t, out=whole.last_t)
+        yield Told(found[0] if len(found) == 1 else place.figures(whole), found)
+
+    def make_room(self) -> None:
+        """It needs no archive, which a full disk may keep shut."""
+        self._files.make_room()
 
     def unmade(self, generations: Mapping[int, int]) -> list[tuple[int, int]]:
-        """The days that have no table yet, with their keys. It removes the tables that are old."""
+        """The days whose tables are worth making, with their keys."""
         self.accounts(generations)
-        wanted = {self._path(day).name: (day, key) for day, key in self._keys.items()}
-        for path in self._folder.glob("*"):
-            if not wanted.pop(path.name, None):
-                path.unlink()
-        return [*wanted.values()]
+        return self._files.unmade(self._keys)
 
     def make(self, day: int, generations: Mapping[int, int]) -> None:
         """So that no question waits for its table."""
         self.accounts(generations)
-        if day in self._keys:
-            self._table(day)
+        self._rows(day, np.zeros(0, np.int64))
 
-    def _path(self, day: int) -> Path:
-        return self._folder / f"{day}-{self._keys[day]:x}.5"
-
-    def _table(self, day: int) -> Table:
-        shape = self._grid.size, tables.COLUMNS
-        with suppress(OSError, ValueError):
-            return np.asarray(np.memmap(self._path(day), np.float32, "r", shape=shape))
+    def _rows(self, day: int, squares: Ints) -> Table:
+        if (rows := self._files.read(day, self._keys.get(day, 0), squares)) is not None:
+            return rows
+        self.accounts(self._generations)  # A draft may have been replaced since the last turn.
         every = [own.counted[own.counted[:, 0] == day] for own in self._accounts.values()]
-        counted = np.vstack(every)
+        counted = np.vstack([Account().counted, *every])
         tallies = map(self._archive.read, counted[counted[:, 2].argsort(), 1].tolist())
         rasters = ((its.label.craft, raster) for its in tallies for raster in its.rasters)
         table = tables.table(self._grid, (its for its in rasters if its[1].day == day))
-        with suppress(OSError):  # A full disk only makes answers slow.
-            make_private_folder(self._folder)
-            write_private(self._path(day), table.tobytes())
-        return table
+        self._files.write(day, self._keys.get(day, 0), table)
+        return table[squares]

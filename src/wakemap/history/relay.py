@@ -5,6 +5,7 @@
 2. The craft cuts its reply into parts. Each member hands a part to such a neighbour until one has
    acknowledged it. So a tally is heard along one path, and not everywhere.
 3. The station calls one craft at a time, and only as often as its budget of bytes allows.
+4. A call may be for anyone. Of the members that answer it, each in one part, the first is heard.
 
 Nothing here is on a disk. A reply that breaks off goes on at the next call for that craft.
 """
@@ -37,6 +38,7 @@ _HOP_S = 5.0
 """There and back, if nothing is lost."""
 _RECALLED, _MOST_RECALLS = 64, 2
 
+ANYONE = -1
 Trip = tuple[int, int]
 """A station, and its number for one call."""
 
@@ -120,9 +122,10 @@ class Relay:
     def answer(self, trip: Trip, reply: bytes) -> None:
         """It goes on with its last reply instead, if the station has a part of that."""
         its, first = self._ways.get(trip, _Way()).begun
-        if not its or its != zlib.crc32(self._last_reply):
+        if its and its == zlib.crc32(self._last_reply):
+            reply = self._last_reply
+        elif len(reply) > _PART_BYTES:
             self._last_reply = reply
-        reply = self._last_reply
         last, check = (len(reply) - 1) // _PART_BYTES, zlib.crc32(reply)
         for index in range(first * (its == check), last + 1):
             data = reply[index * _PART_BYTES : (index + 1) * _PART_BYTES]
@@ -158,10 +161,10 @@ class Relay:
         if not (near := [hops for member, hops in way.heard.items() if member in neighbours]):
             return  # None of them hears this member.
         way.hops = call.hops = min(near) + 1
-        if call.craft == self._me:
+        if call.craft in (self._me, ANYONE):
             way.begun = call.begun
             self.requests.append((call.trip, call.request))
-        elif (
+        if call.craft != self._me and (
             len(way.heard) < _ENOUGH_COPIES
             or call.craft in neighbours
             or self._random.random() < _STUBBORN

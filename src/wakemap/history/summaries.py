@@ -1,6 +1,6 @@
 """What the past reads of a craft's summaries."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from datetime import date
 
 from wakemap import model
@@ -13,8 +13,6 @@ Describe = Callable[[bytes], Scope]
 
 _ROUNDING_S = 60
 """A body's dates may be off by so much."""
-_OLD_ROUNDS = 64
-"""So many boots ago, a stream is taken to be whole without a look at the lists of boots."""
 NO_DAYS, ALL_DAYS = (1, 0), (0, date.max.toordinal())
 
 
@@ -40,9 +38,12 @@ def head(reading: Reading, of_body: Describe) -> Scope:
     return Scope(positions(reading), rows, max(its.generation for its in found.values()), *days)
 
 
-def has(member: Face, label: Label) -> bool:
-    """Whether that member counts all the positions of a tally."""
-    if not (reading := member.readings.get(label.craft)):
-        return False
-    tips = {s: n for s, n in label.tips.items() if round_of(s) >= reading.before - _OLD_ROUNDS}
-    return bool(member.reflects(tips))
+def admissible(member: Face, craft: int, labels: Mapping[int, Label]) -> dict[int, Label]:
+    """Those of that craft's tallies of which a member counts all positions."""
+    oldest = min((round_of(its.first[0]) for its in labels.values()), default=None)
+    counts = member.counts_since(craft, oldest) or {}
+    return {
+        key: label
+        for key, label in labels.items()
+        if all(run.last <= counts.get(run.stream, 0) for run in label.positions)
+    }

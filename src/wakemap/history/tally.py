@@ -28,6 +28,13 @@ class Run(NamedTuple):
 Runs = tuple[Run, ...]
 
 
+class Span(NamedTuple):
+    """All positions of one craft between these two, in the order of streams and numbers."""
+
+    first: Position
+    last: Position
+
+
 def united(runs: Iterable[Run]) -> Runs:
     """In order, and with none that meet."""
     found: list[Run] = []
@@ -96,6 +103,10 @@ class Label(Struct, frozen=True, array_like=True):
     def tips(self) -> dict[int, int]:
         """The last position in each stream."""
         return {run.stream: run.last for run in self.positions}
+
+    def reaches(self, span: Span) -> bool:
+        ends = (((run.stream, run.first), (run.stream, run.last)) for run in self.positions)
+        return any(first <= span.last and last >= span.first for first, last in ends)
 
     def meets(self, other: "Label") -> bool:
         pairs = (self.calls, other.calls), (self.positions, other.positions)

@@ -21,6 +21,7 @@ from wakemap import model
 from wakemap.credentials import API_CERTIFICATE_FILE, API_PORT, Bundle
 from wakemap.errors import WakemapError
 from wakemap.history import Grid, Recorder
+from wakemap.history.past import Past
 from wakemap.node import newcomers
 from wakemap.node.api.backups import Backups
 from wakemap.node.api.events import EventCalls
@@ -47,6 +48,8 @@ from wakemap.node.past.holdings import Holdings
 from wakemap.node.past.keeping import Keeping
 from wakemap.node.past.noticing import Noticing
 from wakemap.node.past.relaying import Relaying
+from wakemap.node.past.station import Station
+from wakemap.node.past.stock import Stock
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.downloads import Downloads
 from wakemap.node.reading.held import HeldMaps
@@ -218,10 +221,12 @@ def assemble(
     metered = bundle.area if options.pattern_metrics else None
     holdings = Holdings(driver, recorder, records, learners.restored)
     keeping, ask = Keeping(holdings, options.data), Questions(bundle.area, reads)
-    gathering = Gathering(bundle, craft, grid, keeping, recall)
+    stock = Stock(craft, keeping, past := Past(grid, keeping.archive, options.data), recall)
+    gathering = Gathering(bundle, craft, keeping, stock)
+    station = Station(craft, grid, keeping, past, stock, gathering)
     relaying = Relaying(driver, keeping, gathering)
     logged = EventLog(options.data)
-    events = EventCalls(craft, logged, Noticing(craft, gathering, reads.sensing, logged))
+    events = EventCalls(craft, logged, Noticing(craft, station, reads.sensing, logged))
     return application(
         bundle,
         craft,
@@ -237,7 +242,7 @@ def assemble(
         events=events,
         backups=Backups(bundle, driver, store, admission, options.data),
         past=PastCalls(
-            bundle, craft, keeping, gathering, relaying, ask, (admission, views, recall)
+            bundle, craft, keeping, station, gathering, relaying, ask, (admission, views, recall)
         ),
     )
 

@@ -19,9 +19,10 @@ from wakemap.node import inputs
 from wakemap.node.api import http
 from wakemap.node.api.questions import Questions
 from wakemap.node.past import messages
-from wakemap.node.past.gathering import Gathering, PlaceDays
+from wakemap.node.past.gathering import Gathering
 from wakemap.node.past.keeping import Keeping
 from wakemap.node.past.relaying import Relaying
+from wakemap.node.past.station import Station
 from wakemap.node.reading.admission import Admission
 from wakemap.node.reading.recall import Recall
 from wakemap.node.reading.views import Views
@@ -29,6 +30,8 @@ from wakemap.node.refusal import Refusal
 from wakemap.replication import Face
 
 _MOST_DAYS, _MOST_CELLS, _MOST_WAITING = 3660, 400_000, 64
+_MOST_LOAD, _LIGHT = 2.0, 0.05
+"""The largest question weighs 1. Those that are not light may weigh so much together."""
 _TICK_S, _ROOM_EVERY_TICKS = 1.0, 60
 _Day = Annotated[str, Meta(description="At a station: a day of the fleet, as 2020-12-01.")]
 _PERIODS: dict[str | None, Callable[[date], object]] = {
@@ -92,20 +95,26 @@ class PastCalls:
         bundle: Bundle,
         craft: Face,
         keeping: Keeping,
+        station: Station,
         gathering: Gathering,
         relaying: Relaying,
         questions: Questions,
         reading: tuple[Admission, Views, Recall],
     ) -> None:
         self._bundle, self._craft, self._questions = bundle, craft, questions
-        self._keeping, self._gathering, self._grid = keeping, gathering, gathering.grid
+        self._keeping, self._gathering, self._grid = keeping, gathering, station.grid
         self._admission, self._views, self._recall = reading
-        self._relaying, self._waiting = relaying, 0
+        self._station, self._relaying, self._waiting, self._load = station, relaying, 0, 0.0
 
     async def running(self, _: web.Application) -> AsyncIterator[None]:
         """For as long as the API is served."""
-        chores = self._tend(), self._keeping.holdings.take_over(self._keeping.folder)
-        tasks = [*map(asyncio.create_task, chores)]
+        keeping = self._keeping
+        own = (
+            self._station.run()
+            if self._craft.is_station
+            else keeping.holdings.take_over(keeping.folder)
+        )
+        tasks = [*map(asyncio.create_task, (self._tend(), own))]
         yield
         for task in tasks:
             task.cancel()
@@ -116,8 +125,6 @@ class PastCalls:
             try:
                 if not tick % _ROOM_EVERY_TICKS:
                     await self._keeping.check_room()
-                if self._craft.is_station:
-                    await self._gathering.tend()
                 await self._relaying.tend()
             except Exception:  # The map goes on, and answers say what the past lacks.
                 log.exception("keeping the past has failed")
@@ -193,41 +200,51 @@ class PastCalls:
         lon, lat = gis.centres(box, cells.columns, cells.rows)
         axes = {"lon": gis.unwrap(lon, 0).round(7).tolist(), "lat": lat.round(7).tolist()}
         placed = partial(places.DensityCells, self._grid, box, cells.columns, cells.rows)
-        return await self._answer(request, query, placed) | axes
+        return await self._answer(request, query, placed, total) | axes
 
     async def _answer(
-        self, request: web.Request, query: DaysQuery, placed: _Placed
+        self, request: web.Request, query: DaysQuery, placed: _Placed, cells: int = 0
     ) -> dict[str, Any]:
         periods = query.periods()
+        days = range(periods[0].start, periods[-1].stop)
         await self._admission.admit(",".join(request.headers.getall(http.TOKEN_HEADER, ())))
+        weight = max(len(days) / _MOST_DAYS, cells / _MOST_CELLS)
+        if weight > _LIGHT and self._load + weight > _MOST_LOAD:
+            raise Refusal(429, "too many long questions about the past are waiting; retry later")
+        self._load += weight
         snapshot = self._views.snapshot()
         try:
-            days = await self._gathering.ask(await asyncio.to_thread(placed), periods)
+            question = await self._station.question(days)
+            lacked = question.lacking.craft or snapshot.fields.get("left_out", [])
+            if query.whole and lacked:
+                why = f"this station may lack some of these days from {len(lacked)} craft, such as"
+                why += f" {lacked[0]}; retry, or leave out `whole` to see what is missing"
+                raise Refusal(503, why, waiting_for=lacked)
+            place = await asyncio.to_thread(placed)
+            whole, each = await self._station.answer(question, place, periods)
         except OSError as error:
             why = f"this station cannot read its past ({error}); retry, or ask another"
             raise Refusal(503, why, waiting_for=[]) from None
-        if query.whole and (lacked := days.lacked or snapshot.fields.get("left_out", [])):
-            why = f"this station may lack some of these days from {len(lacked)} craft, such as"
-            why += f" {lacked[0]}; retry, or leave out `whole` to see what is missing"
-            raise Refusal(503, why, waiting_for=lacked)
+        finally:
+            self._load -= weight
         await self._recall.wait(snapshot.changes)
+        known = self._station.days
         more = {
-            "periods": query.by and days.periods,
-            "measured": [str(date.fromordinal(day)) for day in days.known[:1] + days.known[-1:]],
-            "note": self._why_empty(days, range(periods[0].start, periods[-1].stop)),
+            "periods": query.by and each,
+            "measured": [str(date.fromordinal(day)) for day in known[:1] + known[-1:]],
+            "note": "" if whole["hours"] else _why_empty(known, days, bool(whole["missing"])),
             "short_of_room": [*map(self._craft.roster.name, self._gathering.short_of_room)],
         }
-        fields = snapshot.fields | {"time_zone": self._grid.time_zone} | days.whole
+        fields = snapshot.fields | {"time_zone": self._grid.time_zone} | whole
         return fields | {name: value for name, value in more.items() if value}
 
-    def _why_empty(self, days: PlaceDays, asked: range) -> str:
-        if days.whole["hours"]:
-            return ""
-        if any(day in asked for day in days.known):
-            return "no sensor watched this water on these days, or it lies outside the fleet's area"
-        if days.whole["missing"]:
-            return "this station lacks whatever was measured on these days; see what is missing"
-        if not days.known:
-            return "the fleet has no past yet, or all of it was discarded"
-        first, last = (date.fromordinal(days.known[end]) for end in (0, -1))
-        return f"nothing was measured on these days; the fleet's past runs from {first} to {last}"
+
+def _why_empty(known: list[int], asked: range, lacks: bool) -> str:
+    if lacks:
+        return "this station lacks whatever was measured here on these days; see what is missing"
+    if any(day in asked for day in known):
+        return "no sensor watched this water on these days, or it lies outside the fleet's area"
+    if not known:
+        return "the fleet has no past yet, or all of it was discarded"
+    first, last = (date.fromordinal(known[end]) for end in (0, -1))
+    return f"nothing was measured on these days; the fleet's past runs from {first} to {last}"

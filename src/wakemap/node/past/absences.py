@@ -11,16 +11,16 @@ A craft that is retired saves nothing more, and is not waited for.
 import time
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import msgpack
 
 from wakemap.credentials import write_private
+from wakemap.damage import Damaged, unchecked
 from wakemap.history import Grid, summaries
 from wakemap.history.accounts import Account
-from wakemap.node.storage.database import Damaged, checked, unchecked
+from wakemap.node.storage.database import checked
 from wakemap.replication import QUORUM, Face
 
 _NAME = "history.heard"
@@ -40,9 +40,9 @@ _Kept = tuple[int, dict[int, _Heard]]
 
 
 class Absences:
-    def __init__(self, craft: Face, grid: Grid, folder: Path) -> None:
+    def __init__(self, craft: Face, grid: Grid, folder: Path, describe: summaries.Describe) -> None:
         self._craft, self._grid, self._path = craft, grid, folder / _NAME
-        self._describe = lru_cache(1024)(partial(summaries.describe, grid))
+        self._describe = describe
         self._heard: dict[int, _Heard] = {}
         self._members = 0
         self._written: dict[int, _Heard] | None = None

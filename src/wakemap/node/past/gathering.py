@@ -1,59 +1,40 @@
-"""A station fetches tallies from all members that it reaches, and answers from them."""
+"""A station asks for the positions that it lacks: their craft, then stations, and then anyone."""
 
 import asyncio
 import logging
 import os
 import time
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import compress
 from math import inf
-from typing import Any, NamedTuple
 
 import aiohttp
-import numpy as np
 from yarl import URL
 
 from wakemap.credentials import Bundle
-from wakemap.history import Grid, accounts, summaries
-from wakemap.history.accounts import Account
-from wakemap.history.archive import Cursor
-from wakemap.history.missing import UNHEARD_ROWS, Lacking
-from wakemap.history.past import Past
-from wakemap.history.places import Place
+from wakemap.history.relay import ANYONE
 from wakemap.history.summaries import positions
-from wakemap.history.tally import Label
+from wakemap.history.tally import Label, Position, Span
 from wakemap.node.links import addresses
 from wakemap.node.past import messages
-from wakemap.node.past.absences import Absences
 from wakemap.node.past.keeping import Keeping
-from wakemap.node.past.messages import TallyReply, TallyRequest
-from wakemap.node.reading.recall import Recall
-from wakemap.node.refusal import Refusal
-from wakemap.replication import Face, Reading, Site
+from wakemap.node.past.messages import Cursor, TallyReply, TallyRequest
+from wakemap.node.past.stock import Stock
+from wakemap.replication import Face, Site
 
-_ASK_EVERY_S, _ASK_STATIONS_EVERY_S, _AGAIN_S = 30.0, 10.0, 5.0
+_ASK_EVERY_S, _AGAIN_S = 30.0, 5.0
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
-_CALL_EVERY_S = 900.0
-"""At most, through other members, while its batches flow."""
+_CALL_EVERY_S, _QUIET_S = 900.0, 10.0
+"""At most, through other members, until its batches have paused for so long."""
+_PAUSES_S = 10.0, 86_400.0
+"""Before a member is asked for the same again. Each is twice the last."""
+_ADMITTED_S = 3.0
+"""What is still lacking so long after a member has answered is asked of the next."""
 _LABELS_WAIT_S = 0.5
-_AT_ONCE = 32
-_TABLES_EVERY_S = 10.0
+_AT_ONCE, _SPANS_OF_A_CALL = 32, 12
 
 log = logging.getLogger(__name__)
-
-
-class PlaceDays(NamedTuple):
-    """What a place has had on some days."""
-
-    whole: dict[str, Any]
-    periods: list[dict[str, Any]]
-    """Each has the fields of a reply, from `from` and `to` to `missing`."""
-    known: list[int]
-    """All the days that the station has a tally of, in order."""
-    lacked: list[str]
-    """The craft of which something may be missing."""
 
 
 @dataclass
@@ -61,44 +42,57 @@ class _Source:
     asked_at: float = -inf
     positions: int = -1
     """Of its summary here, when it was last asked."""
-    called_at: float = -inf
-    called: int = -1
-    relayed: int = -1
-    """The same, of its first unanswered call through other members, and of the last with all."""
+    answered: dict[Position, float] = field(default_factory=dict)
+    """When it first answered for each span that is still wanted, by where that begins."""
+    pauses: dict[Span, tuple[float, float]] = field(default_factory=dict)
+    """For each span that it has answered for: when it may be asked again, and the last pause."""
+    wanted: list[Span] = field(default_factory=list)
+    """Of a call through other members that it has yet to answer."""
+    rest: list[Span] = field(default_factory=list)
+    """It has said that it has more of these."""
+    after: tuple[int, Cursor] = -1, Cursor()
+    """If it is of release 0.9.0: how far it has been read into that opening of the archive."""
     fetching: asyncio.Task[None] | None = None
     trouble: str = ""
     is_short_of_room: bool = False
     showing: tuple[int, asyncio.Task[list[Label]]] | None = None
     """Its labels, asked for when its summary here had so many positions."""
 
+    def due(self, spans: Iterable[Span]) -> list[Span]:
+        now = time.monotonic()
+        return [span for span in spans if self.pauses.get(span, (now,))[0] <= now]
 
-@dataclass
-class _Waiting:
-    """The tallies that the archive has yet to admit."""
+    def passed_over(self, spans: Iterable[Span]) -> list[Span]:
+        before = time.monotonic() - _ADMITTED_S
+        return [span for span in spans if self.answered.get(span.first, inf) < before]
 
-    opening: int = -1
-    upto: int = 0
-    labels: dict[int, Label] = field(default_factory=dict)
+    def note_answer(self, spans: Iterable[Span]) -> None:
+        now = time.monotonic()
+        self.answered = {span.first: self.answered.get(span.first, now) for span in spans}
+
+    def pause(self, asked: Iterable[Span], lacking: Collection[Span]) -> None:
+        self.pauses = {span: its for span, its in self.pauses.items() if span in lacking}
+        for span in self.due(asked):
+            pause_s = min(2 * self.pauses[span][1], _PAUSES_S[1]) if span in self.pauses else 0
+            self.pauses[span] = time.monotonic() + (pause_s := pause_s or _PAUSES_S[0]), pause_s
 
 
 class Gathering:
-    def __init__(self, bundle: Bundle, craft: Face, grid: Grid, keeping: Keeping, recall: Recall):
-        self._bundle, self._craft, self._keeping, self._recall = bundle, craft, keeping, recall
-        self.grid, self._archive, self._in_thread = grid, keeping.archive, keeping.in_thread
-        self._past = Past(grid, keeping.archive, keeping.folder)
-        self._absences = Absences(craft, grid, keeping.folder)
-        self._sources: dict[int, _Source] = {}
-        self._cursors: dict[int, Cursor] = {}
-        self._accounts: Mapping[int, Account] = {}
-        self._waiting, self._room = _Waiting(), asyncio.Semaphore(_AT_ONCE)
+    def __init__(self, bundle: Bundle, craft: Face, keeping: Keeping, stock: Stock) -> None:
+        self._bundle, self._craft, self._keeping, self._stock = bundle, craft, keeping, stock
+        self._sources = defaultdict[int, _Source](_Source)
+        self._of_stations: list[Span] = []
+        """What its own craft cannot be asked for, or does not have."""
+        self._of_anyone: list[Span] = []
+        """What no station in reach has either. A keeper's draft is rougher than theirs."""
+        self._room = asyncio.Semaphore(_AT_ONCE)
         self._session: aiohttp.ClientSession | None = None
-        self._unmade: set[tuple[int, int]] = set()
-        self._tables_at, self._trouble = -inf, ""
 
     @property
     def short_of_room(self) -> list[int]:
+        short = [key for key, its in self._sources.items() if its.is_short_of_room]
         own = [self._craft.me] * self._keeping.is_short_of_room
-        return sorted(own + [key for key, its in self._sources.items() if its.is_short_of_room])
+        return sorted(own + [member for member in short if member in self._craft.everyone])
 
     async def close(self) -> None:
         for source in self._sources.values():
@@ -107,64 +101,51 @@ class Gathering:
         if self._session:
             await self._session.close()
 
-    async def tend(self) -> None:
-        """About once a second."""
-        try:
-            await self._admit()
-            generations = self._craft.roster.generations()
-            self._accounts = await self._in_thread(self._past.accounts, generations)
-            self._cursors = await self._in_thread(self._archive.cursors)
-            self._fetch_what_is_due()
-            await self._in_thread(self._absences.keep)
-            if self._craft.ready:
-                self._absences.note(self._accounts)
-            await self._make_tables()
-            self._trouble = ""
-        except (OSError, Refusal) as error:
-            if not self._trouble:
-                log.error("cannot keep the past (%s); trying on", error)
-            self._trouble = str(error) or "its disk is slow or full"
+    def _spans(self, member: int) -> list[Span]:
+        """With those of the tallies that have lost to a rival, since their parts lie there."""
+        own = self._stock.accounts.get(member)
+        return [*self._stock.lacks(member).spans, *(own.contested if own else ())]
 
-    async def _admit(self) -> None:
-        if self._waiting.opening != self._archive.openings:
-            self._waiting = _Waiting(self._archive.openings)
-        waiting = self._waiting
-        waiting.labels |= await self._in_thread(self._archive.waiting, waiting.upto)
-        waiting.upto = max([waiting.upto, *waiting.labels])
-        if due := {k: its for k, its in waiting.labels.items() if summaries.has(self._craft, its)}:
-            await self._recall.wait(self._craft.changes)  # No restart takes that summary back.
-            await self._in_thread(self._archive.admit, due)
-            waiting.labels = {key: its for key, its in waiting.labels.items() if key not in due}
+    def _overdue(self, in_reach: Collection[int]) -> list[Span]:
+        found = []
+        for member in self._craft.readings:
+            if member not in in_reach:
+                found += self._spans(member)
+            elif (source := self._sources[member]).answered:
+                found += source.passed_over(self._spans(member))
+        return found
 
-    async def _make_tables(self) -> None:
-        """Those of the days that have ceased to change, for a second at a time."""
-        if (now := time.monotonic()) < self._tables_at:
-            return
-        generations = self._craft.roster.generations()
-        was, self._unmade = self._unmade, {*await self._in_thread(self._past.unmade, generations)}
-        for day, _ in sorted(was & self._unmade, reverse=True):
-            if day < self.grid.day(time.time()):
-                await self._in_thread(self._past.make, day, generations)
-            if time.monotonic() > now + 1:
-                return
-        self._tables_at = now + _TABLES_EVERY_S
+    def _extras(self, member: int) -> list[Span]:
+        """For a direct link, which also has room to replace what is rough."""
+        accounts = self._stock.accounts
+        if member in self._craft.roster.stations:
+            return self._of_stations + [span for own in accounts.values() for span in own.rough]
+        return self._of_anyone + (accounts[member].rough if member in accounts else [])
 
-    def _fetch_what_is_due(self) -> None:
-        craft, now = self._craft, time.monotonic()
-        for member in craft.everyone.difference(craft.silent()):
-            source, reading = (
-                self._sources.setdefault(member, _Source()),
-                craft.readings.get(member),
-            )
-            lacks = positions(reading) > self._accounts.get(member, Account()).positions
-            pause_s = _ASK_STATIONS_EVERY_S if member in craft.roster.stations else _ASK_EVERY_S
-            if lacks and reading and all(head.settled for head in reading.heads):
+    def fetch_what_is_due(self) -> None:
+        """About once a second. A station that is retired may still have what no other has."""
+        craft, now, roster = self._craft, time.monotonic(), self._craft.roster
+        heard = craft.everyone.difference(craft.silent())
+        linked = {its for its in heard | roster.stations & roster.handing_over if self._url(its)}
+        sound = {its for its in linked if not self._sources[its].trouble}
+        self._of_stations = self._of_anyone = self._overdue(sound) if linked else []
+        for station in sound & heard & roster.stations:
+            self._of_anyone = self._sources[station].passed_over(self._of_anyone)
+        for member in craft.everyone - heard:  # It may come back with another disk.
+            self._sources[member].pauses.clear()
+        for member in linked - {craft.me}:
+            source, reading = self._sources[member], craft.readings.get(member)
+            if source.fetching and not source.fetching.done():
+                continue
+            pause_s = _ASK_EVERY_S
+            if self._stock.is_behind(member) and reading and all(h.settled for h in reading.heads):
                 is_news = source.positions != positions(reading)
                 pause_s = 0 if is_news else _AGAIN_S if source.trouble else pause_s
-            is_free = not source.fetching or source.fetching.done()
-            if is_free and now >= source.asked_at + pause_s and self._url(member):
+            if source.due(self._extras(member)) and not source.trouble:
+                pause_s = min(pause_s, 0 if member in roster.stations else _PAUSES_S[0])
+            if now >= source.asked_at + pause_s:
                 source.asked_at, source.positions = now, positions(reading)
-                source.fetching = asyncio.create_task(self._fetch(member, source, lacks))
+                source.fetching = asyncio.create_task(self._fetch(member, source))
 
     def _url(self, member: int) -> URL | None:
         """None unless both have a direct link. A radio has no room for HTTP."""
@@ -179,115 +160,120 @@ class Gathering:
                 return (site.with_host(host) if is_any else site).with_path(messages.PATH)
         return None
 
-    async def _call(self, member: int, after: Cursor, **wanted: bool) -> TallyReply:
+    def _request(self, member: int, wanted: list[Span], nonce: bytes = b"") -> TallyRequest:
+        opening, after = self._sources[member].after
+        after = after if opening == self._keeping.archive.openings else Cursor()
+        return TallyRequest(member, nonce, after, False, self._stock.is_behind(member), wanted)
+
+    async def _call(self, member: int, wanted: list[Span], only_labels: bool = False) -> TallyReply:
         """Raises ValueError if that fails. The messages vouch for themselves, so TLS need not."""
         if not self._session:
             connector = aiohttp.TCPConnector(ssl=False, limit=0, keepalive_timeout=2 * _ASK_EVERY_S)
             self._session = aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT)
-        request = TallyRequest(member, os.urandom(8), after, **wanted)
+        request = self._request(member, wanted, os.urandom(8))
+        request.only_labels = only_labels
         sent, url = messages.sealed(self._bundle, request), self._url(member) or ""
         try:
-            async with self._session.post(url, data=sent, allow_redirects=False) as response:
-                response.raise_for_status()
-                writer, reply = messages.opened(self._bundle, await response.read(), TallyReply)
+            async with self._room, self._session.post(url, data=sent, allow_redirects=False) as got:
+                got.raise_for_status()
+                writer, reply = messages.opened(self._bundle, await got.read(), TallyReply)
         except (aiohttp.ClientError, OSError) as error:
             raise ValueError(str(error) or "it does not answer") from error
         if (writer, reply.nonce) != (member, request.nonce):
             raise ValueError("another member answers at its address")
         return reply
 
-    async def _fetch(self, member: int, source: _Source, with_drafts: bool) -> None:
-        after, has_more = self._cursors.get(member, Cursor()), True
+    async def _fetch(self, member: int, source: _Source) -> None:
+        wanted, has_more = self._spans(member) + self._extras(member), True
+        rest = asked = [*dict.fromkeys([*self._stock.lacks(member).spans, *source.due(wanted)])]
         try:
             while has_more:
-                async with self._room:
-                    reply = await self._call(member, after, with_drafts=with_drafts)
-                    if reply.tallies or reply.cursor != after:
-                        await self._in_thread(
-                            self._archive.add, reply.tallies, (member, reply.cursor)
-                        )
-                after, has_more = reply.cursor, reply.has_more
-            source.trouble, source.is_short_of_room = "", reply.is_short_of_room
+                opening = self._keeping.archive.openings
+                reply = await self._call(member, rest)
+                await self._take(source, reply, opening)
+                rest, has_more = reply.rest or rest, reply.has_more
         except (ValueError, OSError) as error:
-            if not source.trouble:
-                log.warning(
-                    "cannot fetch the days of %s: %s", self._craft.roster.name(member), error
-                )
+            if not source.trouble and member in self._craft.everyone:
+                name = self._craft.roster.name(member)
+                log.warning("cannot fetch the days of %s: %s", name, error)
             source.trouble = str(error)
+            return
+        source.trouble = ""
+        source.note_answer(wanted)
+        source.pause(asked, {*wanted})
+
+    async def _take(self, source: _Source, reply: TallyReply, opening: int) -> None:
+        if reply.tallies:
+            await self._keeping.in_thread(self._keeping.archive.add, reply.tallies)
+        source.after, source.is_short_of_room = (opening, reply.cursor), reply.is_short_of_room
 
     def beyond_direct_links(self) -> dict[int, TallyRequest]:
-        """Of the craft whose news is due, and that only other members can reach."""
-        craft, found = self._craft, {}
-        for member in sorted(craft.others.difference(craft.silent()) & craft.readings.keys()):
-            source, reading = self._sources.setdefault(member, _Source()), craft.readings[member]
-            had = self._accounts.get(member, Account()).positions
-            is_due = source.relayed < 0 or time.monotonic() > source.called_at + _CALL_EVERY_S
-            is_due |= all(head.settled for head in reading.heads)
-            is_news = source.relayed != positions(reading) > had
-            if is_news and is_due and (source.trouble or not self._url(member)):
-                after = self._cursors.get(member, Cursor())
-                found[member] = TallyRequest(member, b"", after, with_drafts=True)
-        return found
+        """For the members that only others can reach, and for `ANYONE`, as far as a call is due.
+        Days that have ended come before those that go on."""
+        craft, now = self._craft, time.monotonic()
+        heard = craft.everyone.difference(craft.silent())
+        far = {its for its in heard if self._sources[its].trouble or not self._url(its)}
+        due, going_on = dict[int, list[Span]](), dict[int, list[Span]]()
+        for member in sorted(far):
+            source, spans = self._sources[member], self._spans(member)
+            if source.rest:
+                due[member] = source.rest
+            elif member in craft.readings and (wanted := source.due(reversed(spans))):
+                if self._has_ended(member):
+                    due[member] = wanted
+                elif source.wanted or now > source.asked_at + _CALL_EVERY_S:
+                    going_on[member] = wanted
+        if far and (orphans := self._sources[ANYONE].due(self._overdue(heard))):
+            due[ANYONE] = sorted(orphans, key=self._sources[ANYONE].pauses.__contains__)
+        is_urgent = any(not self._sources[its].wanted for its in due.keys() - {ANYONE})
+        calls = due if is_urgent else due | going_on
+        return {k: self._request(k, spans[:_SPANS_OF_A_CALL]) for k, spans in calls.items()}
 
-    def on_called(self, member: int) -> None:
-        """A reply may be the rest of one to an earlier call."""
-        source = self._sources[member]
-        source.called_at = time.monotonic()
-        if source.called < 0:
-            source.called = positions(self._craft.readings.get(member))
+    def _has_ended(self, member: int) -> bool:
+        """Whether its batches have paused, or have left a day of which some are lacking."""
+        craft, reading = self._craft, self._craft.readings[member]
+        ages_s = (craft.age_s(craft.changed_at(its.key)) for its in reading.heads)
+        days = {its.last_day for its in self._stock.lacks(member).dated}
+        return len(days) > 1 or min(ages_s, default=inf) > _QUIET_S
+
+    def on_called(self, request: TallyRequest) -> None:
+        """A reply may be the rest of one to an earlier call. A call to anyone may have none."""
+        source, wanted = self._sources[request.to], request.wanted or []
+        source.asked_at, source.wanted = time.monotonic(), source.wanted or wanted
+        source.after = self._keeping.archive.openings, request.after
+        if request.to == ANYONE:
+            source.wanted = wanted
+            source.pause(wanted, {span for k in self._craft.readings for span in self._spans(k)})
 
     async def take_relayed(self, member: int, reply: TallyReply) -> None:
-        await self._in_thread(self._archive.add, reply.tallies, (member, reply.cursor))
-        source, self._cursors[member] = self._sources[member], reply.cursor
-        source.relayed, source.called = -1 if reply.has_more else source.called, -1
-        source.is_short_of_room = reply.is_short_of_room
+        source = self._sources[member]
+        if member == ANYONE:
+            self._sources[reply.holder].rest = source.wanted
+            return
+        await self._take(source, reply, source.after[0])
+        asked, source.wanted = source.wanted, []
+        source.rest = (reply.rest or asked) if reply.has_more else []
+        if not reply.has_more:
+            firsts, spans = {span.first for span in asked} | {*source.answered}, self._spans(member)
+            source.note_answer(span for span in spans if span.first in firsts)
+            ends = {span.last for span in asked}
+            source.pause((span for span in spans if span.last in ends), {*spans})
+
+    async def labels(self, crafts: Iterable[int]) -> list[Label]:
+        """In format 8, only these date a craft's newest batches. Each covers all that are counted
+        now. It asks a craft once at a time, and only for a new batch."""
+        asked = []
+        for member in self._craft.everyone.intersection(crafts):
+            source, now = self._sources[member], positions(self._craft.readings[member])
+            if not source.trouble and self._url(member):
+                if not source.showing or (source.showing[0] != now and source.showing[1].done()):
+                    source.showing = now, asyncio.create_task(self._labels(member))
+                asked.append(source.showing[1])
+        done = (await asyncio.wait(asked, timeout=_LABELS_WAIT_S))[0] if asked else ()
+        return [label for task in done for label in task.result()]
 
     async def _labels(self, member: int) -> list[Label]:
         try:
-            after = self._cursors.get(member, Cursor())
-            return (await self._call(member, after, only_labels=True)).labels
+            return (await self._call(member, self._spans(member), only_labels=True)).labels
         except ValueError:
             return []
-
-    async def ask(self, place: Place, periods: Sequence[range]) -> PlaceDays:
-        """`periods` are spans of days that follow each other. Raises OSError if the disk fails."""
-        told = await self._in_thread(
-            self._past.ask, place, periods, self._craft.roster.generations()
-        )
-        lacking = await self._lacking(told.accounts, range(periods[0].start, periods[-1].stop))
-        replies = await asyncio.to_thread(lacking.replies, told.whole, periods, told.periods)
-        return PlaceDays(*replies, told.days, lacking.craft)
-
-    async def _lacking(self, told: Mapping[int, Account], days: range) -> Lacking:
-        """A craft's labels date its newest batches, if they are asked for after those have come."""
-        readings, roster = dict(self._craft.readings), self._craft.roster
-        unheard = self._absences.first_days(told)
-        own = {key: told.get(key) or Account(roster.generation(key)) for key in readings}
-        behind = [key for key in own if positions(readings[key]) > own[key].positions]
-        asked = {key: task for key in behind if (task := self._showing(key, readings[key]))}
-        labels = [*self._waiting.labels.values()]
-        if asked:
-            done, _ = await asyncio.wait(asked.values(), timeout=_LABELS_WAIT_S)
-            labels += (label for task in done for label in task.result())
-
-        def by_craft() -> Lacking:
-            crafts, describe = sorted({*own, *unheard}), partial(summaries.describe, self.grid)
-            rows = np.full((len(crafts), len(days)), -1)
-            for craft, its in zip(crafts, rows, strict=True):
-                if craft in own:
-                    shown = (label for label in labels if label.craft == craft)
-                    its[:] = accounts.missing(own[craft], readings[craft], describe, shown, days)
-                after = its[max(unheard.get(craft, days.stop) - days.start, 0) :]
-                after[:] = after.clip(0) + UNHEARD_ROWS
-            lacks = rows.max(axis=1) >= 0
-            return Lacking([*map(roster.name, compress(crafts, lacks))], days, rows[lacks])
-
-        return await asyncio.to_thread(by_craft)
-
-    def _showing(self, craft: int, reading: Reading) -> asyncio.Task[list[Label]] | None:
-        source = self._sources.setdefault(craft, _Source())
-        if source.trouble or not self._url(craft) or craft not in self._craft.everyone:
-            return None
-        if not source.showing or source.showing[0] != positions(reading):
-            source.showing = positions(reading), asyncio.create_task(self._labels(craft))
-        return source.showing[1]

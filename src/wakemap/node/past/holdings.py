@@ -8,7 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from wakemap.history import Recorder, drafts, tally
-from wakemap.history.archive import NAME, Archive, Cursor, TallyPage
+from wakemap.history.archive import NAME, Archive
 from wakemap.history.recorder import OPEN
 from wakemap.history.tally import Label, Position
 from wakemap.node.driver import Driver
@@ -47,7 +47,7 @@ class Holdings:
         for name in self._craft.tallies():
             if craft_of(name) == craft and (bounds := self._bounds_of(name)):
                 found.append((*bounds, partial(self._craft.tally, name)))
-        for draft in self._drafts(craft):
+        for draft in (draft for its, draft in self._craft.drafts() if its == craft):
             for index, label in enumerate(_labels(draft)):
                 found.append((label.first, label.last, partial(self._packed, draft, index)))
         reads = (
@@ -62,31 +62,6 @@ class Holdings:
 
     def _packed(self, draft: bytes, index: int) -> bytes:
         return self._recorder.tallies(draft)[index]
-
-    def _drafts(self, *crafts: int) -> list[bytes]:
-        return [draft for its, draft in self._craft.drafts() if its in crafts]
-
-    def drafts(self) -> list[bytes]:
-        """As tallies. Another craft that is heard gives its own, which are not rough."""
-        found = self._drafts(self.me, *self._craft.silent())
-        return [its for draft in found for its in self._recorder.tallies(draft)]
-
-    def labels(self, craft: int) -> list[Label]:
-        """Of its drafts."""
-        return [its for draft in self._drafts(craft) for its in _labels(draft)]
-
-    def page(self, after: Cursor, most_bytes: int) -> TallyPage:
-        """Of the sealed ones. A cursor holds only while the same ones come before it."""
-        names, found = self._craft.tallies(), list[bytes]()
-
-        def cursor(count: int) -> Cursor:
-            return Cursor(b"shelf", count, tally.name_of(b"".join(names[:count])))
-
-        count, size = after.serial * (after == cursor(after.serial)), 0
-        while count < len(names) and size < most_bytes:
-            found.append(self._craft.tally(names[count]) or b"")
-            count, size = count + 1, size + len(found[-1])
-        return TallyPage([*filter(None, found)], cursor(count), count < len(names))
 
     def keep(self, tallies: Iterable[bytes]) -> None:
         """The core then gets them onto three craft's disks."""

@@ -6,19 +6,34 @@ member that wrote it, and encrypted under a secret of the fleet's bundles.
 
 import hmac
 import os
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec import Struct, msgpack
 
 from wakemap.credentials import Bundle, sign, verify
-from wakemap.history.archive import Cursor
-from wakemap.history.tally import Label
+from wakemap.history.tally import Label, Position, Span
 
 PATH, MEDIA_TYPE = "/v1/tallies", "application/octet-stream"
 _NONCE_BYTES = 12
 _T = TypeVar("_T", "TallyRequest", "TallyReply")
+
+
+class Cursor(NamedTuple):
+    """A member of release 0.9.0 reads no spans, and writes none. It pages by this instead."""
+
+    archive: bytes = b""
+    serial: int = 0
+    name: bytes = b""
+
+    @classmethod
+    def at(cls, position: Position) -> "Cursor":
+        return cls(b"stream", position[1], position[0].to_bytes(8))
+
+    @property
+    def position(self) -> Position | None:
+        return (int.from_bytes(self.name), self.serial) if self.archive == b"stream" else None
 
 
 class TallyRequest(Struct, array_like=True, tag=0):
@@ -27,6 +42,8 @@ class TallyRequest(Struct, array_like=True, tag=0):
     after: Cursor
     only_labels: bool = False
     with_drafts: bool = False
+    """Only release 0.9.0 heeds it."""
+    wanted: list[Span] | None = None
 
 
 class TallyReply(Struct, array_like=True, tag=1):
@@ -36,6 +53,9 @@ class TallyReply(Struct, array_like=True, tag=1):
     tallies: list[bytes]
     labels: list[Label]
     is_short_of_room: bool
+    rest: list[Span] = []
+    """What is left of the spans, if it `has_more`."""
+    holder: int = 0
 
 
 def _cipher(bundle: Bundle) -> ChaCha20Poly1305:

@@ -10,7 +10,7 @@ from wakemap import changes, places
 from wakemap.changes import Change, Traffic
 from wakemap.history.places import GateLine, Place, ZoneWater
 from wakemap.node.past.event_log import EventLog
-from wakemap.node.past.gathering import Gathering
+from wakemap.node.past.station import Station
 from wakemap.node.reading import sensing
 from wakemap.past_replies import LoggedEvent
 from wakemap.replication import Face
@@ -42,9 +42,9 @@ def _of_change(place: places.Place, change: Change) -> LoggedEvent:
 
 class Noticing:
     def __init__(
-        self, craft: Face, gathering: Gathering, sensors: sensing.Sensing, events: EventLog
+        self, craft: Face, station: Station, sensors: sensing.Sensing, events: EventLog
     ) -> None:
-        self._craft, self._gathering, self._sensors, self._log = craft, gathering, sensors, events
+        self._craft, self._station, self._sensors, self._log = craft, station, sensors, events
 
     async def run(self) -> None:
         await asyncio.gather(self._repeat(self.look_at_places), self._repeat(self.look_at_sensors))
@@ -55,6 +55,8 @@ class Noticing:
             try:
                 if self._craft.ready:
                     await look()
+            except OSError:  # The station logs what ails its disk.
+                pass
             except Exception:  # The map goes on, and the next look finds the same.
                 log.exception("looking for events has failed")
             pause_s = _PAUSE_FOR_WORK * (time.process_time() - began)
@@ -62,17 +64,16 @@ class Noticing:
 
     async def look_at_places(self) -> None:
         """At the newest days that have ended, whenever their rows came."""
-        grid, ask, found = self._gathering.grid, self._gathering.ask, list[LoggedEvent]()
-        today, last = grid.day(time.time()), 0
-        for place in places.of_roster(self._craft.roster):
+        station, grid, found = self._station, self._station.grid, list[LoggedEvent]()
+        named, today = places.of_roster(self._craft.roster), grid.day(time.time())
+        if not (named and (last := max((day for day in station.days if day < today), default=0))):
+            return
+        question = await station.question(range(last + 1 - _READ_DAYS, last + 1), asks_craft=False)
+        days = [range(day, day + 1) for day in question.lacking.days]
+        for place in named:
             kind: Callable[..., Place] = GateLine if place.kind == "gate" else ZoneWater
             water = await asyncio.to_thread(kind, grid, place.shape(grid.area))
-            if not last:
-                known = (await ask(water, [range(1, 2)])).known
-                if not (last := max((day for day in known if day < today), default=0)):
-                    return
-            days = [range(day, day + 1) for day in range(last + 1 - _READ_DAYS, last + 1)]
-            periods = (await ask(water, days)).periods
+            _, periods = await station.answer(question, water, days)
             recent = periods[-_LOGGED_DAYS]["from"]
             told = (its for its in changes.changes(periods) if its.day["from"] >= recent)
             found += (_of_change(place, change) for change in told)

@@ -7,7 +7,7 @@ from random import Random
 
 from msgspec import DecodeError, msgpack
 
-from wakemap.history.relay import BYTES_S, Calling, Relay
+from wakemap.history.relay import ANYONE, BYTES_S, Calling, Relay
 from wakemap.node.driver import Driver
 from wakemap.node.past.gathering import Gathering
 from wakemap.node.past.keeping import Keeping
@@ -40,6 +40,10 @@ class Relaying:
                 trip, asked = relay.requests.pop()
                 request = msgpack.decode(asked, type=TallyRequest)
                 reply = await self._keeping.answer(request, _PAGE_BYTES)
+                if request.to == ANYONE:  # The station then calls one of the holders by name.
+                    if not reply.tallies:
+                        continue
+                    reply.tallies, reply.rest = [], []
                 relay.answer(trip, zlib.compress(msgpack.encode(reply)))
             if craft.is_station and craft.ready:
                 await self._call()
@@ -54,4 +58,4 @@ class Relaying:
             await self._gathering.take_relayed(member, reply)
         if calling.is_due(craft.now) and (requests := self._gathering.beyond_direct_links()):
             encoded = {member: msgpack.encode(its) for member, its in requests.items()}
-            self._gathering.on_called(calling.call(encoded, craft.neighbours))
+            self._gathering.on_called(requests[calling.call(encoded, craft.neighbours)])

@@ -15,12 +15,13 @@ import os
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from msgspec import DecodeError, Struct, convert, msgpack
 
 from wakemap.credentials import sync, write_private
+from wakemap.damage import Damaged, noticing_damage, sealed, unchecked
 from wakemap.errors import WakemapError
 from wakemap.node.storage import sectors
 from wakemap.node.storage.journal import Journal
@@ -36,19 +37,6 @@ _PUT = "INSERT INTO records VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value 
 _SEAL = "seal"
 _SHORT_LIVED = "heard/"
 _EARLIER_LAPS = 3
-# "Read-only" for a file that can be written means a damaged header.
-_DAMAGE = (
-    sqlite3.SQLITE_CORRUPT,
-    sqlite3.SQLITE_NOTADB,
-    sqlite3.SQLITE_ERROR,
-    sqlite3.SQLITE_READONLY,
-    sqlite3.SQLITE_TOOBIG,  # No record is; its length has been damaged.
-)
-_UNREADABLE = sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS
-
-
-class Damaged(Exception):
-    pass
 
 
 class _Lap(Struct, array_like=True):
@@ -60,30 +48,8 @@ class _Lap(Struct, array_like=True):
     """Their part of the seal's, so that the rest can be checked without them. Not in format 6."""
 
 
-@contextmanager
-def noticing_damage() -> Iterator[None]:
-    try:
-        yield
-    except UnicodeDecodeError as error:
-        raise Damaged(error) from error
-    except sqlite3.Error as error:
-        if error.sqlite_errorcode & 0xFF in _DAMAGE or error.sqlite_errorcode in _UNREADABLE:
-            raise Damaged(error) from error
-        raise
-
-
-def sealed(data: bytes, key: bytes = b"") -> bytes:
-    return zlib.crc32(data, zlib.crc32(key)).to_bytes(4) + data
-
-
 def checked(content: object) -> bytes:
     return sealed(msgpack.encode(content))
-
-
-def unchecked(data: bytes, key: bytes = b"") -> bytes:
-    if data != sealed(data[4:], key):
-        raise Damaged("a checksum does not match")
-    return data[4:]
 
 
 def _checksum(key: str, value: bytes) -> int:

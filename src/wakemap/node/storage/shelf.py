@@ -16,7 +16,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from threading import Lock
 
-from wakemap.node.storage.database import Damaged, noticing_damage, sealed, unchecked
+from wakemap.damage import Damaged, noticing_damage, readable_rows, sealed, unchecked
 from wakemap.replication import STAMPS, is_page, is_true_page
 
 _NAME = "shelf.db"
@@ -28,7 +28,6 @@ _ROW = "SELECT CAST(name AS BLOB), CAST(data AS BLOB), rowid FROM pages WHERE "
 _NEXT_KEYS = "SELECT CAST(name AS BLOB) FROM pages WHERE name > ? ORDER BY name LIMIT 256"
 _PIECE_KEYS = "SELECT CAST(name AS BLOB) FROM pages WHERE name < x'70'"  # Pages begin with `p`.
 _LEAST_FREE_BYTES = 128 << 20  # The ledger's journals may need so many.
-_MOST_MISSES = 640  # In a row. Each 16 double the stride, so these pass any number of rows.
 
 log = logging.getLogger(__name__)
 
@@ -42,18 +41,11 @@ def _value(key: bytes | None, stored: bytes | None) -> bytes:
 
 
 def _sound_rows(db: sqlite3.Connection) -> Iterator[tuple[bytes, bytes]]:
-    """It strides past a damaged part by the rows' numbers. It gives no stamps: rows may be gone."""
-    last = misses = 0
-    while misses < _MOST_MISSES:
-        try:
-            for key, stored, number in db.execute(f"{_ROW} rowid > ?", (last,)):
-                last, misses = (number, 0) if number > last else (last, misses)
-                with suppress(Damaged):
-                    if _value(key, stored) and not key.startswith(STAMPS):
-                        yield key, stored
-            return
-        except (sqlite3.Error, UnicodeDecodeError, OverflowError):
-            last, misses = last + (1 << misses // 16), misses + 1
+    """It gives no stamps: rows may be gone."""
+    for key, stored in readable_rows(db, "pages"):
+        with suppress(Damaged):
+            if _value(key, stored) and not key.startswith(STAMPS):
+                yield key, stored
 
 
 class ShelfFile:

@@ -23,9 +23,10 @@ from typing import Self
 from msgspec import DecodeError, msgpack
 
 from wakemap.credentials import make_private_folder, sync, write_private
+from wakemap.damage import Damaged, unchecked
 from wakemap.errors import WakemapError
 from wakemap.node.storage import database, migrate
-from wakemap.node.storage.database import Damaged, Database, checked, unchecked
+from wakemap.node.storage.database import Database, checked
 from wakemap.node.storage.journal import JOURNAL_BYTES
 from wakemap.node.storage.shelf import ShelfFile
 from wakemap.node.storage.stamps import Fate
