@@ -44,8 +44,9 @@ class Change(NamedTuple):
 
 
 def watched_alike(one: Days, other: Days) -> bool:
-    """As much of the place, for as long. Missing rows take their sensor's watch with them."""
-    sizes = ["hours", "watched"] + ["watched_s"] * bool(one["missing"] or other["missing"])
+    """As much of the place, for as long, and by as many sensors. One that is off, or whose rows are
+    missing, may be the only one that sees these vessels."""
+    sizes = "hours", "watched", "watched_s"
     return all(0 < 0.9 * max(one[s], other[s]) <= min(one[s], other[s]) for s in sizes)
 
 

@@ -74,8 +74,9 @@ def test_a_quiet_weekend_does_not_have_a_rise_told_again(before, after, kind):
         day(0, hours=6),
         day(0, watched=0.6),
         day(0, watched_s=43_200, missing=[{"craft": "a"}]),
+        day(0, watched_s=43_200),
     ],
-    ids=["unwatched", "for some hours", "in part", "without one sensor"],
+    ids=["unwatched", "for some hours", "in part", "without one sensor", "with one off"],
 )
 def test_a_day_that_was_watched_less_raises_none_and_is_no_measure(other):
     assert told([*WEEK, other]) == told([other, *WEEK[1:], 60]) == []

@@ -27,7 +27,8 @@ class AsyncPast:
         raise NotImplementedError
 
     async def events(self, since: int = 0) -> list[LoggedEvent]:
-        """All of a station's that follow the one of this id, the oldest first."""
+        """All of a station's that follow the one of this id, the oldest first. A station that has
+        no such id gives all that it has."""
         events = list[LoggedEvent]()
         while more := (await self.read(f"/v1/events?since={since:d}"))["events"]:
             events, since = events + more, more[-1]["id"]

@@ -23,7 +23,9 @@ _MOST_EVENTS, _RECENT_S = 1000, 86_400
 
 
 class EventsQuery(inputs.Query):
-    since: Annotated[int, Meta(ge=0, description="Only the events after the one of this id.")] = 0
+    since: Annotated[
+        int, Meta(ge=0, description="Only those after the one of this id, if it is here.")
+    ] = 0
 
 
 class EventCalls:
@@ -53,7 +55,7 @@ class EventCalls:
         for kind in get_args(EventKind):
             gauge.add_metric([kind, ""], 0)
         with suppress(OSError):
-            recent = self._log.since(round(1000 * (time.time() - _RECENT_S)), 1 << 30)
+            recent = (its for its in self._log.all() if -1 < time.time() - its["t"] < _RECENT_S)
             last = {(its.get("place"), its.get("craft")): its["kind"] for its in recent}
             for (place, craft), kind in last.items():
                 gauge.add_metric([kind, place or craft or ""], 1)

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from bisect import bisect_right
+from bisect import bisect_left
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -25,7 +25,7 @@ def contents(folder: Path) -> bytes:
 class EventLog:
     def __init__(self, folder: Path) -> None:
         self._folder, self._events = folder, list[LoggedEvent]()
-        self._is_open = False
+        self._is_open, self._turn = False, asyncio.Lock()
 
     def all(self) -> list[LoggedEvent]:
         """Raises OSError if the disk fails."""
@@ -37,18 +37,22 @@ class EventLog:
         return self._events
 
     def since(self, last_id: int, most: int) -> list[LoggedEvent]:
-        first = bisect_right(self.all(), last_id, key=lambda event: event["id"])
+        """An id that this log lacks is of another station's, or a lost one. It says nothing of
+        which events its caller has, so all follow it."""
+        at = bisect_left(events := self.all(), last_id, key=lambda event: event["id"])
+        first = at + 1 if at < len(events) and events[at]["id"] == last_id else 0
         return self._events[first : first + most]
 
     async def add(self, event: LoggedEvent) -> None:
         """It gets its `id` and `t` here, and is served only once the disk has it.
 
-        Ids follow the clock, so they also rise past a log that was lost.
+        Ids follow the clock, so those of two logs differ.
         """
-        t, last_id = time.time(), self.all()[-1]["id"] if self.all() else 0
-        event = event | {"id": max(round(1000 * t), last_id + 1), "t": round(t, 3)}
-        await asyncio.to_thread(self._append, b"\n" + msgspec.json.encode(event))
-        self._events.append(event)
+        async with self._turn:
+            t, last_id = time.time(), self.all()[-1]["id"] if self.all() else 0
+            event = event | {"id": max(round(1000 * t), last_id + 1), "t": round(t, 3)}
+            await asyncio.to_thread(self._append, b"\n" + msgspec.json.encode(event))
+            self._events.append(event)
 
     def _append(self, line: bytes) -> None:
         with open(self._folder / NAME, "ab", opener=partial(os.open, mode=0o600)) as file:

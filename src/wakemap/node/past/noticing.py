@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from datetime import date
+from math import inf
 
 from wakemap import changes, places
 from wakemap.changes import Change, Traffic
@@ -45,6 +46,7 @@ class Noticing:
         self, craft: Face, station: Station, sensors: sensing.Sensing, events: EventLog
     ) -> None:
         self._craft, self._station, self._sensors, self._log = craft, station, sensors, events
+        self._away_at: dict[int, float] = {}
 
     async def run(self) -> None:
         await asyncio.gather(self._repeat(self.look_at_places), self._repeat(self.look_at_sensors))
@@ -83,14 +85,16 @@ class Noticing:
                 await self._log.add(event)
 
     async def look_at_sensors(self) -> None:
-        """Of the craft in reach. One that is off to recharge raises none."""
+        """Of the craft in reach. The time for which one was off to recharge is no silence."""
         craft, last = self._craft, {its.get("craft"): its["kind"] for its in self._log.all()}
         away = {*craft.silent(), *craft.roster.retired}
+        self._away_at |= dict.fromkeys(away & craft.readings.keys(), craft.now)
         for member, silences in sorted(self._sensors.silences().items()):
             name, state = craft.roster.name(member), sensing.state(silences, member not in away)
+            silent_s, back_s = min(silences).seconds, craft.age_s(self._away_at.get(member, -inf))
             if last.get(name) == "silent" and state in ("traffic", "quiet"):
                 text = f"{name}: its sensors report again."
                 await self._log.add(LoggedEvent(id=0, t=0, kind="heard", text=text, craft=name))
-            elif last.get(name) != "silent" == state and min(silences).seconds >= _SILENT_S:
+            elif last.get(name) != "silent" == state and min(silent_s, back_s) >= _SILENT_S:
                 text = f"{name}: its sensors are silent, so it watches no water."
                 await self._log.add(LoggedEvent(id=0, t=0, kind="silent", text=text, craft=name))
