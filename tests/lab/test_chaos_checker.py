@@ -10,7 +10,7 @@ from click.testing import CliRunner
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import checker, record, runs, text, timings
 from wakemap.lab.chaos.history import History
-from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
+from wakemap.lab.chaos.record import Days, Event, Figure, Mark, Offer, Read, Start, Sums, Write
 from wakemap.lab.commands import chaos
 
 END = {"A": 3, "B": 1}
@@ -122,7 +122,10 @@ def reborn(since_s=8.5, batches=3, measurements=ROWS):
 
 REPEAT = {"x": write("a3", "i/1", 6, "")}
 
+DATED = {"a1": Offer("a1", "a", 10, 1, day="2020-01-01")}
 HARMLESS = {
+    "a day that is missing, and then comes": DATED
+    | {"x": Days(9, {"2020-01-01": 0}, ["2020-01-01"]), "y": Days(9, {"2020-01-01": 3600}, [])},
     "no batch is offered beside a slow craft": {"x": Mark("slow", 1, ["b"], "", 4)},
     "an image saves into a round that was finished": reborn(),
     "it saves only a repeat there": reborn() | REPEAT,
@@ -207,6 +210,10 @@ DOCTORED = [
     ("convergence", {"last patterns b": None}),
     ("retirement", {"x": Mark("retired", 5, ["b"])}),
     ("retirement", {"x": Mark("retired", 5, ["c"]), "y": read("c", 9, END, ROWS)}),
+    ("past days", DATED),
+    ("past days", DATED | {"x": Days(9, {"2020-01-01": 0}, [])}),
+    ("past days", DATED | {"x": Days(9, {"2020-01-01": 7200}, [])}),
+    ("past days", DATED | {"x": Days(9, {"2020-01-01": 0}, ["2020-01-01"])}),
     ("progress", {"x": Mark("cut", 7, ["b"])}),
     ("progress", {"x": Mark("failure", 7, ["b"], "ended")}),
     ("progress", {"b2 refused": write("b2", "h/2", 7, "pending")}),

@@ -13,7 +13,7 @@ import numpy as np
 
 from wakemap.lab.chaos import timings
 from wakemap.lab.chaos.history import Answer, History, Vector
-from wakemap.lab.chaos.record import Event
+from wakemap.lab.chaos.record import WATCHED_S, Event
 from wakemap.lab.oracle import alike, missums
 from wakemap.lab.sums import Expected
 
@@ -260,6 +260,21 @@ def _retirement(history: History) -> Breaches:
                     yield f"{answer} has a batch from after its retirement"
 
 
+def _past_days(history: History) -> Breaches:
+    """Each saved day is watched once, or is said to be missing. In the end none is."""
+    saves = [save for save in history.saves if save.offer.day]
+    for answer in history.days:
+        for day in (save.offer.day for save in saves if save.saved_s <= answer.since_s):
+            share = answer.watched_s.get(day, 0) / WATCHED_S
+            if share > 1.05 or (share < 0.95 and day not in answer.missing):
+                yield f"a station has {share:.2f} of {day}, and does not say so"
+    for last in {answer.since_s: answer for answer in history.days}.values():
+        if last.missing:
+            yield f"a station never gets {len(last.missing)} days, such as {last.missing[0]}"
+    if any(all(its.since_s < save.saved_s for its in history.days) for save in saves):
+        yield "no station answers for the last days"
+
+
 def _progress(history: History) -> Breaches:
     if not history.saves:
         yield "no batch was saved"
@@ -285,6 +300,7 @@ PROMISES: dict[str, Callable[[History], Breaches]] = {
     "equal digests": _digests,
     "convergence": _convergence,
     "retirement": _retirement,
+    "past days": _past_days,
     "progress": _progress,
 }
 

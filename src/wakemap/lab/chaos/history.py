@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from wakemap.client import is_finished
 from wakemap.errors import WakemapError
 from wakemap.lab.chaos import record
-from wakemap.lab.chaos.record import Event, Figure, Mark, Offer, Read, Start, Sums, Write
+from wakemap.lab.chaos.record import Days, Event, Figure, Mark, Offer, Read, Start, Sums, Write
 
 Vector = NDArray[np.int32]
 
@@ -89,6 +89,7 @@ class History:
         self._known_s = [0.0] * len(self.streams)
         """When a reply or an event first named each stream."""
         self.events: list[Event] = []
+        self.days: list[Days] = []
         self.marks: list[Mark] = []
         self.figures: list[Figure] = []
         self.sums: Sums | None = None
@@ -115,6 +116,8 @@ class History:
             case Event():
                 self._name(line.version)
                 self.events.append(line)
+            case Days():
+                self.days.append(line)
             case Mark():
                 self.marks.append(line)
             case Sums():

@@ -12,6 +12,7 @@ import msgspec
 from wakemap.errors import WakemapError
 
 FORMAT = 3
+WATCHED_S = 3600
 Version = dict[str, int]
 Finished = dict[str, dict[str, int]]
 MarkKind = Literal[
@@ -66,6 +67,8 @@ class Offer(_Line):
     rows: int
     at_s: float
     valid: bool = True
+    day: str = ""
+    """The past day of which it alone has watched `WATCHED_S`."""
 
 
 class Write(_Line):
@@ -109,6 +112,14 @@ class Event(_Line):
     version: Version
 
 
+class Days(_Line):
+    """A station's answer by day, to a token that covers the days which were saved by `since_s`."""
+
+    since_s: float
+    watched_s: dict[str, float]
+    missing: list[str]
+
+
 class Mark(_Line):
     kind: MarkKind
     at_s: float
@@ -130,7 +141,7 @@ class Figure(_Line):
         return self.value is None or (self.limit is not None and self.value > self.limit)
 
 
-Line = Start | Sums | Offer | Write | Read | Event | Mark | Figure
+Line = Start | Sums | Offer | Write | Read | Event | Days | Mark | Figure
 
 
 class Recorder:

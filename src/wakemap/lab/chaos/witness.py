@@ -47,8 +47,12 @@ class Witness:
         self.add(Mark(kind, now_s if since_s is None else since_s, self.names(craft), note, now_s))
         return now_s
 
-    def offer(self, tag: object, craft: int, rows: int, at_s: float, valid: bool = True) -> None:
-        self.add(Offer(str(tag), self.running.craft[craft].name, rows, self.clock(at_s), valid))
+    def offer(
+        self, tag: object, craft: int, rows: int, at_s: float, valid: bool = True, day: str = ""
+    ) -> None:
+        self.add(
+            Offer(str(tag), self.running.craft[craft].name, rows, self.clock(at_s), valid, day)
+        )
 
     def write(self, attempt: Attempt, repeat: bool = False) -> None:
         if attempt.method != "PUT":

@@ -6,6 +6,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from datetime import UTC, date, datetime
 from functools import partial
 from random import Random
 from typing import Any
@@ -16,6 +17,7 @@ import numpy as np
 from wakemap.batch import MAX_ROWS, Batch
 from wakemap.client import AsyncSensor, Receipt
 from wakemap.client._http import Endpoint, encode, pauses_s
+from wakemap.lab.chaos.record import WATCHED_S
 from wakemap.lab.chaos.witness import Witness
 from wakemap.lab.sums import RowSums
 from wakemap.lab.worlds import World
@@ -37,6 +39,10 @@ class UnevenWorld:
 
 def _trim(batch: Batch, random: Random) -> Batch:
     return batch[: len(batch) - random.randint(0, len(batch) // 10)]
+
+
+def _noon(day: date) -> float:
+    return datetime(day.year, day.month, day.day, 12, tzinfo=UTC).timestamp()
 
 
 class ExtraSensor:
@@ -63,12 +69,13 @@ class ExtraSensor:
             before_send=self._remember,
         )
 
-    def send(self, valid: bool = True) -> asyncio.Future[Receipt]:
+    def send(self, valid: bool = True, day: date | None = None) -> asyncio.Future[Receipt]:
+        """With a `day`, it is of a recording that watched the hour before noon."""
         area, tag = self._witness.running.area, f"extra {next(_TAGS)}"
         rows = int(self._rng.integers(1, MAX_ROWS + 1))
         x, y = self._rng.normal((area.width_m / 2, area.height_m / 2), 200, (rows, 2)).T
         columns: dict[str, Any] = {
-            "t": np.full(rows, time.time()),
+            "t": np.full(rows, t := _noon(day) if day else time.time()),
             "x": x,
             "y": y,
             "vx": 0 * x,
@@ -76,10 +83,15 @@ class ExtraSensor:
         }
         if not valid:
             columns["vx"][-1] = np.nan
-        self._witness.offer(tag, self.craft, rows, time.monotonic(), valid)
+        batch = Batch(**columns)
+        if day:
+            water = {"x": area.width_m / 2, "y": area.height_m / 2, "range_m": 2000}
+            columns["seconds"] = np.ones(rows)
+            columns["watch"] = {"t": t, "seconds": WATCHED_S, "source": "recording"} | water
+        self._witness.offer(tag, self.craft, rows, time.monotonic(), valid, str(day or ""))
         self._bodies[tag] = encode(columns) if valid else b""
         receipt = self.sensor.submit(columns, tag)
-        receipt.add_done_callback(partial(self._settle, tag, Batch(**columns)))
+        receipt.add_done_callback(partial(self._settle, tag, batch))
         return receipt
 
     def _settle(self, tag: str, batch: Batch, receipt: asyncio.Future[Receipt]) -> None:

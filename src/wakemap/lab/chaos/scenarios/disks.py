@@ -25,7 +25,7 @@ async def _keepers(stage: Stage, extra: ExtraSensor) -> list[int]:
         return list((await endpoint.call("GET", "/v1/roster", 5)).reply["keepers"])
 
 
-async def _origin_and_keeper(stage: Stage) -> list[int]:
+async def origin_and_keeper(stage: Stage) -> list[int]:
     origin = stage.living[0]
     return [origin, (await _keepers(stage, stage.trial.extra_sensor(origin)))[0]]
 
@@ -44,7 +44,7 @@ async def _apart(stage: Stage, most: int) -> list[int]:
 @scenario()
 async def empty_disk(stage: Stage) -> None:
     """A craft returns with an empty disk; then again, along with one of its keepers."""
-    for craft in (stage.living[:1], await _origin_and_keeper(stage)):
+    for craft in (stage.living[:1], await origin_and_keeper(stage)):
         stage.kill(craft)
         for index in craft:
             stage.replace_disk(index)
@@ -67,7 +67,7 @@ async def disks_in_turn(stage: Stage) -> None:
 @scenario()
 async def bad_disks_in_power_cut(stage: Stage) -> None:
     """After a power cut, an origin has an old disk, and one of its keepers an empty one."""
-    origin, keeper = await _origin_and_keeper(stage)
+    origin, keeper = await origin_and_keeper(stage)
     copy = stage.copy_disk(origin)
     await sleep(4)
     stage.kill(stage.living)
@@ -79,7 +79,7 @@ async def bad_disks_in_power_cut(stage: Stage) -> None:
 @scenario()
 async def old_disk(stage: Stage) -> None:
     """A craft returns with an old disk; then with the same one, along with one of its keepers."""
-    both = await _origin_and_keeper(stage)
+    both = await origin_and_keeper(stage)
     copies = {index: stage.copy_disk(index) for index in both}
     for craft in (both[:1], both):
         await sleep(4)

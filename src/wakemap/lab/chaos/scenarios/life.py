@@ -28,10 +28,10 @@ def _with(craft: RunningCraft, **options: str) -> RunningCraft:
     command = craft.command.copy()
     for name, value in options.items():
         command[command.index(f"--{name}") + 1] = value
-    return _described(craft.name, command)
+    return described(craft.name, command)
 
 
-def _described(name: str, command: list[str]) -> RunningCraft:
+def described(name: str, command: list[str]) -> RunningCraft:
     api, peer, data = (_option(command, option) for option in ("--api", "--peer", "--data"))
     return RunningCraft(name, 0, f"http://{api}", peer, data, command)
 
@@ -54,7 +54,7 @@ async def add(stage: Stage) -> None:
     away = stage.living[:1]
     stage.kill(away)
     said = await stage.administer("add", "--name", "newcomer")
-    newcomer = _enlist(stage, _described("newcomer", shlex.split(said.splitlines()[-1])))
+    newcomer = _enlist(stage, described("newcomer", shlex.split(said.splitlines()[-1])))
     await stage.restart([newcomer])
     await stage.restart(away, "restart")
     await sleep(3)
