@@ -53,11 +53,16 @@ def test_two_stations_agree_after_a_partition_restores_and_lost_disks(make_fleet
     restore(fleet, 5, of_station)
     fleet.heal()
     token += "," + send(fleet, 0, day=3) + "," + send(fleet, 1, day=2, after_s=900)
-    days = whole(fleet, 0, token)
-    assert as_sent(days, 0.25, 0.5, 0.5, 0.25)
-    assert whole(fleet, 1, token) == days
+
+    def agreed():
+        """Either may begin with a keeper's rough draft."""
+        days = whole(fleet, 0, token), whole(fleet, 1, token)
+        assert all(as_sent(its, 0.25, 0.5, 0.5, 0.25) for its in days)
+        return days[0] == days[1]
+
+    eventually(agreed, 90)
     restore(fleet, 4, None)  # It fetches from the other station, and from keepers.
-    assert whole(fleet, 0, token) == days
+    eventually(agreed, 90)
 
     assert run("discard", fleet.folder, "craft-000").exit_code == 0
     for number in 0, 1:

@@ -122,14 +122,14 @@ def ashore(fleet):
         at_first = operator.past_gate(FIRST, LAST, **GATE)
     assert at_first["hours"] == 0.25 or "2026-01-06" in [its["day"] for its in at_first["missing"]]
     assert as_sent(whole(fleet, token=send(fleet, 1, day=2)), 0, 0.25, 0.25, 0)
-    with station(fleet, token=send(fleet, 0, day=3, count=2)) as operator:
+    with station(fleet, token=send(fleet, 0, day=3)) as operator:
         missing = operator.past_gate(FIRST, LAST, **GATE)["missing"]
     assert {its["day"] for its in missing if "unheard" not in its} <= {LAST}
     fleet.kill(4)
     token = send(fleet, 1, day=0)
     fleet.kill(1)  # Only its keepers can now give that day.
     fleet.start(4)
-    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0.017)
+    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0.25)
 
 
 @pytest.mark.long

@@ -32,7 +32,7 @@ _PAUSES_S = 10.0, 86_400.0
 _ADMITTED_S = 3.0
 """What is still lacking so long after a member has answered is asked of the next."""
 _LABELS_WAIT_S = 0.5
-_AT_ONCE, _SPANS_OF_A_CALL = 32, 12
+_AT_ONCE, _SPANS_OF_A_CALL, _TRIES = 32, 12, 3
 
 log = logging.getLogger(__name__)
 
@@ -53,7 +53,11 @@ class _Source:
     after: tuple[int, Cursor] = -1, Cursor()
     """If it is of release 0.9.0: how far it has been read into that opening of the archive."""
     fetching: asyncio.Task[None] | None = None
+    refined: set[Span] = field(default_factory=set)
+    """Its rough tallies here for which it has answered such a call."""
     trouble: str = ""
+    failures: int = 0
+    """In a row."""
     is_short_of_room: bool = False
     showing: tuple[int, asyncio.Task[list[Label]]] | None = None
     """Its labels, asked for when its summary here had so many positions."""
@@ -127,9 +131,9 @@ class Gathering:
         craft, now, roster = self._craft, time.monotonic(), self._craft.roster
         heard = craft.everyone.difference(craft.silent())
         linked = {its for its in heard | roster.stations & roster.handing_over if self._url(its)}
-        sound = {its for its in linked if not self._sources[its].trouble}
+        sound = {its for its in linked & heard if self._sources[its].failures < _TRIES}
         self._of_stations = self._of_anyone = self._overdue(sound) if linked else []
-        for station in sound & heard & roster.stations:
+        for station in sound & roster.stations:
             self._of_anyone = self._sources[station].passed_over(self._of_anyone)
         for member in craft.everyone - heard:  # It may come back with another disk.
             self._sources[member].pauses.clear()
@@ -137,7 +141,7 @@ class Gathering:
             source, reading = self._sources[member], craft.readings.get(member)
             if source.fetching and not source.fetching.done():
                 continue
-            pause_s = _ASK_EVERY_S
+            pause_s = _AGAIN_S if 0 < source.failures < _TRIES else _ASK_EVERY_S
             if self._stock.is_behind(member) and reading and all(h.settled for h in reading.heads):
                 is_news = source.positions != positions(reading)
                 pause_s = 0 if is_news else _AGAIN_S if source.trouble else pause_s
@@ -196,9 +200,9 @@ class Gathering:
             if not source.trouble and member in self._craft.everyone:
                 name = self._craft.roster.name(member)
                 log.warning("cannot fetch the days of %s: %s", name, error)
-            source.trouble = str(error)
+            source.trouble, source.failures = str(error), source.failures + 1
             return
-        source.trouble = ""
+        source.trouble, source.failures = "", 0
         source.note_answer(wanted)
         source.pause(asked, {*wanted})
 
@@ -215,7 +219,8 @@ class Gathering:
         far = {its for its in heard if self._sources[its].trouble or not self._url(its)}
         due, going_on = dict[int, list[Span]](), dict[int, list[Span]]()
         for member in sorted(far):
-            source, spans = self._sources[member], self._spans(member)
+            source, own = self._sources[member], self._stock.accounts.get(member)
+            spans = [*{*(own.rough if own else ())} - source.refined, *self._spans(member)]
             if source.rest:
                 due[member] = source.rest
             elif member in craft.readings and (wanted := source.due(reversed(spans))):
@@ -258,6 +263,8 @@ class Gathering:
             source.note_answer(span for span in spans if span.first in firsts)
             ends = {span.last for span in asked}
             source.pause((span for span in spans if span.last in ends), {*spans})
+            own = self._stock.accounts.get(member)
+            source.refined = source.refined.union(asked).intersection(own.rough if own else ())
 
     async def labels(self, crafts: Iterable[int]) -> list[Label]:
         """In format 8, only these date a craft's newest batches. Each covers all that are counted
