@@ -11,7 +11,7 @@ from random import Random
 import numpy as np
 import pytest
 from history.asking import FIRST, LAST, as_sent, send, station, whole
-from history.lanes import GATE
+from history.lanes import AN_HOUR, GATE
 
 from wakemap.history import relay
 from wakemap.lab.air import Air
@@ -129,7 +129,9 @@ def ashore(fleet):
     token = send(fleet, 1, day=0)
     fleet.kill(1)  # Only its keepers can now give that day.
     fleet.start(4)
-    assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0.25)
+    (hours, rate), *later = whole(fleet, token=token)
+    assert (hours, rate) == (pytest.approx(0.25, abs=0.01), pytest.approx(AN_HOUR, rel=0.15))
+    assert [hours for hours, _ in later] == pytest.approx([0.25] * 3, abs=0.01)
 
 
 @pytest.mark.long

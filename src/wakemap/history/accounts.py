@@ -116,10 +116,10 @@ def account(entries: Sequence[Entry], generation: int) -> Account:
 
 
 def _losers(entries: Sequence[Entry], own: Account) -> set[int]:
-    rivals = {(its.name, its.serial): its.label for its in entries if its.label}
+    rivals = {(its.brief.is_rough, its.name, its.serial): its.label for its in entries if its.label}
     chosen = cover.counted(rivals)
     taken = united(run for key in chosen for run in rivals[key].calls)
-    losers = {key[1]: label for key, label in rivals.items() if key not in chosen}
+    losers = {key[-1]: label for key, label in rivals.items() if key not in chosen}
     for label in losers.values():
         if label.generation == own.generation and beyond(label.calls, taken):
             own.losers.update({day: rows for day, (_, rows) in label.days.items()})

@@ -112,7 +112,7 @@ class Stage:
 
     def note_crashes(self) -> None:
         names, ended = [craft.name for craft in self.fleet.running.craft], self.fleet.reap()
-        if crashed := sorted(set(map(names.index, ended)) - self.down):
+        if crashed := sorted({at for at, name in enumerate(names) if name in ended} - self.down):
             self.mark("failure", crashed, "ended of its own accord")
             self.down.update(crashed)
 

@@ -60,4 +60,3 @@ async def past_days(stage: Stage) -> None:
         await trial.patiently(ask_until_whole(), 2 * PROGRESS_S)
         stage.fleet.kill(station)
         shutil.rmtree(running.shore[0].data)
-    stage.fleet.reap()
