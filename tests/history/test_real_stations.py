@@ -69,10 +69,7 @@ def test_two_stations_agree_after_a_partition_restores_and_lost_disks(make_fleet
         eventually(lambda number=number: as_sent(whole(fleet, number), 0, 0, 0.5, 0))
 
 
-def test_a_day_that_went_with_three_disks_is_missing_and_later_days_are_whole(make_fleet):
-    fleet = make_fleet(3, shore=1)
-    fleet.kill(3, signal.SIGTERM)
-    token = send(fleet, 0, day=1)
+def lose_three_ledgers(fleet, token):
     for craft in range(3):
         eventually(lambda: not Caller(fleet.running, craft).status(token)["holding_back"])  # noqa: B023
         fleet.kill(craft, signal.SIGTERM)
@@ -80,6 +77,13 @@ def test_a_day_that_went_with_three_disks_is_missing_and_later_days_are_whole(ma
         for path in Path(fleet.running.members[craft].data).glob("ledger.*"):
             path.unlink()  # The checkpoint still has the map.
         fleet.start(craft)
+
+
+def test_a_day_that_went_with_three_disks_is_missing_and_later_days_are_whole(make_fleet):
+    fleet = make_fleet(3, shore=1)
+    fleet.kill(3, signal.SIGTERM)
+    token = send(fleet, 0, day=1)
+    lose_three_ledgers(fleet, token)
     fleet.start(3)
     Caller(fleet.running).status()
     assert run("settle", "--fleet", fleet.folder).exit_code == 0

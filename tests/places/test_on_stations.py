@@ -12,7 +12,7 @@ from admin.commands import run
 from calls import Caller, call, eventually
 from history.asking import send, station
 from history.lanes import AN_HOUR, GATE, GRID, MONDAY, ZONE, scans
-from history.test_real_stations import back_up, restore
+from history.test_real_stations import back_up, lose_three_ledgers, restore
 from msgspec import structs
 
 from wakemap import places
@@ -112,8 +112,7 @@ def test_a_report_has_each_place_by_day_and_no_unknown_day_as_zero(make_fleet, t
 
     assert "no past yet" in report().output
     fleet.kill(3)
-    send(fleet, 1, day=2)
-    restore(fleet, 1, None)  # That day is missing for good.
+    lose_three_ledgers(fleet, send(fleet, 1, day=2))  # That day is missing for good.
     fleet.start(3)
     watch(fleet, 0, 1)
     with station(fleet, token=watch(fleet, 0, 4)) as operator:
