@@ -1,9 +1,10 @@
 import os
 import subprocess
 import sys
+import time
 
 import pytest
-from client.scripted import ScriptedCraft
+from client.scripted import ScriptedCraft, serving
 
 
 @pytest.fixture
@@ -28,3 +29,22 @@ def feed(tmp_path):
     for process in started:
         process.kill()
         process.communicate()
+
+
+@pytest.fixture
+def now():
+    return int(time.time())
+
+
+@pytest.fixture
+def pipe(tmp_path):
+    """A named pipe, whose writer stays until it is closed."""
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(path, "r+b", buffering=0) as writer:
+        yield writer
+
+
+@pytest.fixture
+def craft():
+    with serving(ScriptedCraft()) as scripted:
+        yield scripted

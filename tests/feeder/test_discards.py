@@ -35,7 +35,8 @@ def test_a_backlog_at_a_stand_in_is_judged_by_its_own_craft(
         status, reply = stand_in.put(feed, number, batch | stated | waited)[:2]
         assert status == 200 and "ignored" not in reply
     assert mapped(stand_in, y) == stays
-    reply = stand_in.put(stand_in.feed(), 1, rows(1) | {"measured_for": "the harbour master"})[1]
+    foreign = {"measured_for": {"craft": 0, "generation": "7.ofanotherfleet"}}
+    reply = stand_in.put(stand_in.feed(), 1, rows(1) | foreign)[1]
     assert reply["ignored"] == ["measured_for"]
 
 

@@ -15,7 +15,6 @@ from contextlib import closing
 from threading import Thread
 
 import pytest
-from client.scripted import ScriptedCraft, serving
 from feeder import old_ledgers
 from feeder.feeding import HEADER, ais_rows, finish, says, spooled
 from readers.eight_rows import until
@@ -31,25 +30,6 @@ from wakemap.readers import FileOptions, ports
 from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
 from wakemap.readers.spool import Spool
-
-
-@pytest.fixture
-def now():
-    return int(time.time())
-
-
-@pytest.fixture
-def pipe(tmp_path):
-    """A named pipe, whose writer stays until it is closed."""
-    os.mkfifo(path := tmp_path / "pipe")
-    with open(path, "r+b", buffering=0) as writer:
-        yield writer
-
-
-@pytest.fixture
-def craft():
-    with serving(ScriptedCraft()) as scripted:
-        yield scripted
 
 
 def lines(numbers, t):

@@ -33,6 +33,8 @@ class Summary:
     interrupted: bool = False
     unsent: str = ""
     """Why some of a pipe's recording is not saved."""
+    undecoded: int = 0
+    """Bytes of a live pipe that are only in its spool."""
     measurements: int = 0
     first_t: float = math.inf
     last_t: float = -math.inf
@@ -69,6 +71,8 @@ class Summary:
         if self.live and self.is_pipe and tally.waiting:
             cause = f"{tally.waiting:,} rows are not saved. {tally.trouble}".rstrip(". ")
             problems.append(f"{cause}. They are on disk, and the next live feed sends them.")
+        if self.undecoded:
+            problems.append(f"{self.undecoded:,} bytes wait on disk for the pipe's next feeder.")
         if count := self.skipped.counts[FULL]:
             problems.append(f"{count:,} reports are lost, since the backlog had no room for them.")
         return "\n".join(problems)

@@ -27,7 +27,7 @@ import numpy as np
 from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import Unavailable
-from wakemap.credentials import write_private
+from wakemap.credentials import sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate, salvage, wal
 from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
@@ -189,6 +189,19 @@ class Backlog(Outbox):
                     yield backlog
 
     @classmethod
+    def rows_left(cls, folder: Path, heir: Label) -> int:
+        """In the backlogs of the same source and fleet that no feeder has."""
+        rows, heir = 0, msgspec.structs.replace(heir, fleet=heir.fleet or heir.met)
+        for path in folder.glob("live-*.sqlite"):
+            with suppress(WakemapError), explained(path), closing(cls(path)) as backlog:
+                if backlog.label and backlog.label.url == heir.url and heir.inherits(backlog.label):
+                    spans, parcels = backlog.resume()
+                    rows += (
+                        backlog.unread + sum(len(it.rows) for it in spans) + sum(map(len, parcels))
+                    )
+        return rows
+
+    @classmethod
     def hand_back_all(cls, folder: Path) -> None:
         """A running feeder has done so for those that it has inherited."""
         for path in folder.glob("live-*.sqlite") if any(folder.glob("pipe-*")) else ():
@@ -204,11 +217,14 @@ class Backlog(Outbox):
 
     @staticmethod
     def heed_restored(folder: Path) -> None:
-        """The file `restored` says that the folder's backlogs are copies."""
+        """The file `restored` says that the folder's backlogs and spools are copies."""
         with explained(folder):
             if (flag := folder / "restored").exists():
                 for path in folder.glob("live-*.sqlite"):
                     write_private(path.with_suffix(".restored"), b"")
+                for path in folder.glob("pipe-*/mark"):
+                    path.unlink(missing_ok=True)
+                    sync(path.parent)
                 flag.unlink(missing_ok=True)
 
     def _last_id(self) -> int:

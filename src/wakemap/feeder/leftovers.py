@@ -2,16 +2,17 @@
 
 1. A named pipe's writer may outlast its feeder. Unless its text begins anew, that goes on in the
    same spool, and is live if it was.
-2. A text that repeats the end of a live pipe's, as `tail` gives it, is live from there on.
-   A copy of a spool does not show where that end is, so it does not count.
+2. A text that repeats a live pipe's, as `tail` gives it, is live from where that ends, and goes on
+   in its spool. Nothing of it is sent while it may yet prove so. A copy of a spool does not show
+   where that end is, so it does not count.
 3. Bytes that a live run had not decoded go before the new text. A run that was killed before it had
    chosen its road is judged as it would have judged itself, unless the new text has all its bytes.
+   Both are for a pipe with the same options and the same fleet, whichever craft it is given.
 4. A recording that is not all saved is moved to a file, and named. It may have been stopped because
    it was the wrong one, so nothing sends it unasked.
 """
 
 import fcntl
-import mmap
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -22,13 +23,15 @@ from wakemap.feeder.pace import IN_STEP_S
 from wakemap.feeder.pacing import PRESENT_S
 from wakemap.readers import _header, mavlink, nmea, piped
 from wakemap.readers.options import FileOptions
+from wakemap.readers.overlap import NewText, Overlap
 from wakemap.readers.ports import FILE_BYTES_PER_S
 from wakemap.readers.reports import SourceError
-from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
+from wakemap.readers.spool import Spool, note_decoded
 
-_MOST_KEPT = 16
-"""Of live pipes' spools that are all decoded, and serve only for rule 2."""
+_MOST_KEPT = 128
+"""Of the live pipes' spools that are all decoded, the newest so many stay, and the longest."""
 _LEAST_LINE, _HEAD_LINES = 16, 100
+_OPEN = Overlap(is_open=True)
 
 
 def set_aside(spool: Spool, end: int) -> Path:
@@ -41,9 +44,13 @@ class Leftovers:
         state_dir: Path,
         options: FileOptions,
         say: Callable[[str], None],
-        is_ours: Callable[[str], bool],
+        is_ours: Callable[[str], bool | None],
     ) -> None:
-        """`is_ours` tells whether the rows now go to a fleet of that id."""
+        """`is_ours` tells whether the rows now go to a fleet of that id, if that is known."""
+        self.is_undecided = False
+        """Whether all of the text was an older one's at the last `resume`, and that goes on."""
+        self._passed: set[Path] = set()
+        """The spools whose bytes it has passed over."""
         self._folder, self._options, self._say, self._is_ours = state_dir, options, say, is_ours
 
     @contextmanager
@@ -58,7 +65,7 @@ class Leftovers:
         with self._ended() as spools:
             joined: list[Spool] = []
             for spool in [*spools, own]:
-                if (spool.state.pipe, spool.state.apis) != (own.state.pipe, own.state.apis):
+                if not self._is_kin(spool, own):
                     continue
                 if not spool.size and spool is not own:
                     spool.delete()
@@ -68,9 +75,8 @@ class Leftovers:
                     joined.append(spool)
             *earlier, own = joined
             for spool in (its for its in earlier if not its.state.is_live):
-                tail = spool.size - TAIL_BYTES, spool.size
-                if spool.size > spool.state.saved and spool.read(*tail) != own.read(*tail):
-                    is_resumed = not spool.state.is_recording and self._resume(spool, spools)
+                if spool.size > spool.state.saved and not _begins_with(own, spool):
+                    is_resumed = not spool.state.is_recording and self._resume(spool, spools, True)
                     if is_resumed or self.make_live_if_present(spool):
                         continue
                     path = set_aside(spool, spool.size)
@@ -80,10 +86,18 @@ class Leftovers:
                 spool.close()
         return own
 
+    def _is_kin(self, old: Spool, own: Spool) -> bool:
+        """A pipe without a name is known only by its options and its fleet."""
+        its, ours = old.state, own.state
+        if its.pipe or ours.pipe or its.apis == ours.apis:
+            return its.pipe == ours.pipe
+        is_ours = self._is_ours(its.fleet) or {*its.apis} & {*ours.apis}
+        return its.options in ("", ours.options) and bool(is_ours)
+
     def _goes_on(self, old: Spool, new: Spool) -> bool:
         if not old.state.pipe or old.state.has_ended or new.state.is_live:
             return False
-        if old.state.is_live and _repeated(old, new):
+        if old.state.is_live and NewText(new, self._options).overlap(old, True).is_whole:
             return False
         head, lead = piped.context(old, old.size)
         opening, begun = new.read(0, piped.HEAD_BYTES), re.split(rb"[\r\n]", lead)[-1]
@@ -129,60 +143,67 @@ class Leftovers:
         note_decoded(spool.folder, offset)
         spool.note(is_live=True)
 
-    def resume(self, own: Spool) -> bool:
-        """Rule 2."""
+    def resume(self, own: Spool, is_all: bool) -> Spool | None:
+        """Rule 2. Returns the live spool that now has the text. If it `is_all`, no more comes."""
         with self._ended() as spools:
-            if passed := self._resume(own, spools):
+            found, passed = self._resume(own, spools, is_all) or (None, 0)
+            if passed:
                 self._say(
                     f"An earlier feeder has read the first {passed:,} bytes, so they are "
                     "passed over. Give --again to send them once more."
                 )
-            for spool in spools:
+            for spool in {*spools} - {found}:
                 spool.close()
-        return bool(passed)
+        return found
 
-    def _resume(self, new: Spool, spools: list[Spool]) -> int:
-        """How many of its bytes are passed over."""
-        live = [its for its in spools if its.state.is_live and not its.is_copy]
-        ends = {its: _repeated(its, new) for its in live}
-        best = sorted(filter(ends.__getitem__, ends), key=ends.__getitem__, reverse=True)
-        if not (found := next((its for its in best if self._is_ours(its.state.fleet)), None)):
-            return 0
-        before = max(found.state.before + found.size - ends[found], 0)
-        new.note(before=before, head=piped.head_of(found))
-        self.make_live(new, ends[found])
-        if found.decoded == found.size:
-            found.delete()
-        return ends[found]
+    def _resume(self, new: Spool, spools: list[Spool], is_all: bool) -> tuple[Spool, int] | None:
+        """With how many of its bytes are passed over."""
+        text, self.is_undecided = NewText(new, self._options), False
+        live = [its for its in spools if its.is_open and its.state.is_live and not its.is_copy]
+        found = [
+            (overlap, old)
+            for old in reversed(live)
+            if (overlap := text.overlap(old, is_all)).length
+            and self._is_ours(old.state.fleet) is not False
+        ]
+        if not found:
+            return None
+        overlap, old = max(found, key=lambda it: (it[0].is_open and not is_all, it[0]))
+        length, given = overlap.length, 0
+        if overlap.is_whole and old.state.given == old.size == old.decoded:
+            ended = re.search(rb"[\r\n]", new.read(length, length + piped.HEAD_BYTES))
+            given = ended.end() if ended else 0
+            overlap = overlap if ended or length < new.size - nmea.MAX_LINE else _OPEN
+        if overlap.is_open and not is_all:
+            self.is_undecided = True
+            return None
+        apis = sorted({*new.state.apis, *old.state.apis * (not old.state.fleet)})
+        if overlap.is_whole or overlap.is_open:
+            old.note(apis=apis, pipe=new.state.pipe, order=new.state.order)
+            old.append(new, new.size if overlap.is_open else length, given)
+            return old, length
+        new.note(apis=apis, head=piped.head_of(old), fleet=old.state.fleet)
+        self._passed.add(old.folder)
+        self.make_live(new, length)
+        return new, length
 
     def undecoded(self, own: Spool) -> list[Spool]:
         """Rule 3."""
         with self._ended() as spools:
             found = []
             spent = [its for its in spools if its.state.is_live and its.decoded == its.size]
+            longest = sorted(spent, key=lambda spool: spool.size)[-_MOST_KEPT:]
             for spool in spools:
-                is_kin = (spool.state.pipe, spool.state.apis) == (own.state.pipe, own.state.apis)
-                if spool in spent[:-_MOST_KEPT]:
+                is_left = spool.state.is_live and spool not in spent
+                if spool in spent[:-_MOST_KEPT] and spool not in longest:
                     spool.delete()
-                elif is_kin and spool.state.is_live and spool not in spent:
+                elif is_left and (spool.folder in self._passed or self._is_kin(spool, own)):
                     found.append(spool)
                 else:
                     spool.close()
         return found
 
 
-def _repeated(old: Spool, new: Spool) -> int:
-    """So many of the new text's first bytes are the last of the old one, perhaps after a header."""
-    tail, length = old.read(old.size - TAIL_BYTES, old.size), old.state.before + old.size
-    starts = [0, *(found.end() for found in re.finditer(rb"\n", tail[:-_LEAST_LINE]))]
-    if len(tail) < _LEAST_LINE or not new.size:
-        return 0
-    with mmap.mmap(new.fileno(), 0, prot=mmap.PROT_READ) as text:
-        header = text.readline()
-        for at in {0, len(header) * piped.head_of(old).startswith(header)}:
-            if (found := text.find(tail, at, at + length)) >= 0:
-                return found + len(tail)
-            opening = text[at : at + len(tail)]
-            if ending := next((tail[k:] for k in starts if opening.startswith(tail[k:])), b""):
-                return at + len(ending)
-    return 0
+def _begins_with(new: Spool, old: Spool) -> bool:
+    pairs = zip(old.parts(0, old.size), new.parts(0, old.size), strict=True)
+    return all(its == ours for its, ours in pairs)

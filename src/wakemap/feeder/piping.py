@@ -20,7 +20,7 @@ from wakemap.feeder.leftovers import Leftovers, set_aside
 from wakemap.feeder.pacing import PRESENT_S, Pacing
 from wakemap.readers import piped, ports
 from wakemap.readers.options import FileOptions
-from wakemap.readers.reports import SourceError
+from wakemap.readers.reports import SourceError, track_number
 from wakemap.readers.spool import Spool, State
 
 Feed = Callable[[Path, bool], None]
@@ -42,16 +42,18 @@ class Piping:
         options: FileOptions,
         say: Callable[[str], None],
         feed: Feed,
-        is_ours: Callable[[str], bool],
+        is_ours: Callable[[str], bool | None],
     ) -> None:
         """`is_ours` tells whether what went live to the fleet of that id need not go again."""
         self._pipe, self._folder, self._options, self._say = pipe, state_dir, options, say
         self._feed, self._leftovers = feed, Leftovers(state_dir, options, say, is_ours)
+        Backlog.heed_restored(state_dir)
         migrate.spool_named_pipe(state_dir, State(pipe.name, apis))
         Backlog.hand_back_all(state_dir)
-        self._spool = Spool.new(state_dir, State(pipe.name, apis))
+        read_by = f"{track_number(ascii(options)):x}"
+        self._spool = Spool.new(state_dir, State(pipe.name, apis, read_by))
         self._pacing, self._is_recording = Pacing(), options.start_t is not None
-        self._is_fast, self._is_unsent, self._can_be_live = False, True, True
+        self._is_fast, self._can_be_live = False, True
         self._failure = ""
         """Of the last attempt to feed it."""
         self.was_stopped = False
@@ -62,7 +64,7 @@ class Piping:
         """Returns once the pipe has ended, or with what a live source is to read."""
         try:
             self._open()
-            is_live = self._spool.state.is_live or self._resume() or self._follow(is_dry)
+            is_live = self._spool.state.is_live or self._follow(is_dry)
         except KeyboardInterrupt:
             self.was_stopped, is_live = True, self._stop()
         if not is_live:
@@ -86,35 +88,40 @@ class Piping:
                 arrivals.append((spool.size, arrivals.pop()[1] if is_soon else now_s))
         return spool.size - size
 
-    def _resume(self) -> bool:
-        return self._leftovers.resume(self._spool)
+    def _resume(self, is_all: bool) -> bool:
+        self._spool = self._leftovers.resume(self._spool, is_all) or self._spool
+        return self._spool.state.is_live
 
     def _follow(self, is_dry: bool) -> bool:
         """Whether it has proved live."""
-        spool, seen, began_s = self._spool, 0, time.monotonic()
+        spool, seen, compared, tried, began_s = self._spool, 0, 0, 0, time.monotonic()
         grown_s, due_s, rested_s = began_s, began_s + _EVERY_S, began_s
         while not self._pipe.has_ended:
+            if compared < (compared := spool.size) and self._resume(is_all=False):
+                return True
+            if self._leftovers.is_undecided:
+                self._is_fast = False
+                self._take(1.0)
+                continue
             now_s, before, seen = time.monotonic(), seen, spool.size
+            grown_s = now_s if seen > before else grown_s
             if times := self._times(before, seen):
-                grown_s, self._is_unsent = now_s, True
                 self._pacing.add(now_s, times)
             self._is_recording = self._is_recording or self._proves_recording(bool(times))
             if is_dry or (not self._is_recording and self._proves_live(now_s - began_s)):
                 self._leftovers.make_live(spool, 0)
                 return True
             if self._is_recording and times and self._pacing.has_caught_up(time.time()):
-                return self._resume() or self._end_recording(self._line_start(before))
+                return self._end_recording(spool.line_start(before))
             quiet_s = _QUIET_S if self._is_recording else _SILENT_S
             is_due = now_s - grown_s >= quiet_s or now_s >= due_s
-            if self._is_unsent and is_due and now_s >= rested_s:
-                if self._resume():
-                    return True
-                self._feed_so_far(self._line_start(seen))
+            if is_due and now_s >= rested_s and tried < (tried := spool.line_start(seen)):
+                self._feed_so_far(tried)
                 took_s = time.monotonic() - now_s  # Each pass reads it all, so they grow rarer.
                 rested_s, due_s = now_s + 3 * took_s, now_s + 3 * took_s + _EVERY_S
             self._is_fast = False
             self._take(1.0)
-        if self._resume():
+        if self._resume(is_all=True):
             return True
         self._feed_last(spool.size)
         spool.delete()
@@ -143,12 +150,6 @@ class Piping:
             return waited_s >= _TRIAL_S
         is_present = abs(first.last_t - time.time()) < PRESENT_S
         return is_present or self._pacing.lasted_s >= _TRIAL_S
-
-    def _line_start(self, offset: int) -> int:
-        """MAVLink has no lines, and may be cut anywhere."""
-        lead = self._spool.read(offset - piped.HEAD_BYTES, offset)
-        line_end = max(lead.rfind(b"\n"), lead.rfind(b"\r"))
-        return offset - len(lead) + line_end + 1 if line_end >= 0 else offset
 
     @contextmanager
     def _taking(self) -> Iterator[None]:
@@ -190,7 +191,6 @@ class Piping:
                 self._keep(self._spool.size, str(error))
                 self._spool.delete()
                 raise WakemapError(self.problem) from None
-        self._is_unsent = False
 
     def _feed_last(self, end: int) -> None:
         try:
@@ -220,12 +220,11 @@ class Piping:
         if not self._is_recording and not self._is_fast:
             self._spool = self._leftovers.join(self._spool)
             self._spool.written_t = time.time()
-            is_live = self._spool.state.is_live or self._resume()
+            is_live = self._spool.state.is_live or self._resume(is_all=True)
             if is_live or self._leftovers.make_live_if_present(self._spool):
                 return True
         spool = self._spool
-        is_new = self._is_unsent or self._times(spool.state.saved, spool.size)
-        is_saved = not spool.size or not (is_new or self._failure)
+        is_saved = not any(its.strip() for its in spool.parts(spool.state.saved, spool.size))
         if spool.size and spool.state.pipe and not self._pipe.has_ended:
             self.problem = "" if is_saved else "interrupted. The pipe's next feeder sends the rest."
             return False

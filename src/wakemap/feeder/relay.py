@@ -32,6 +32,7 @@ from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.recorder import Recorder
 from wakemap.feeder.replays import Replays
+from wakemap.feeder.stop import Stop
 from wakemap.readers import _locks, ports
 from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
 from wakemap.readers.reports import track_number
@@ -45,21 +46,6 @@ _ASK_EVERY_S, _LAST_WORD_S, _INHERIT_EVERY_S = 2.0, 3.0, 30.0
 _MOST_DOUBTED = 16
 """Claims at one craft. One that opens feeds and saves nothing would get ever more."""
 IN_A_COPY = "in an old copy of a backlog"
-
-
-class Stop(asyncio.Event):
-    """Once it is set, what was heard is still delivered, until `last_s`."""
-
-    last_s = math.inf
-
-    def within(self, seconds: float) -> None:
-        self.last_s = min(self.last_s, time.monotonic() + seconds)
-        self.set()
-
-    async def pause(self, seconds: float) -> None:
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self.wait(), seconds)
-        await asyncio.sleep(0.02)
 
 
 def _command(label: Label) -> int:
@@ -113,6 +99,15 @@ class Relay:
             self._source.fleet, self._former = self._memo.fleet, self._memo.name
             self._label = structs.replace(self._label, met=self._memo.fleet)
             await self._run_for_each_fleet(stop, on_tick)
+            if self._source.piped:  # Its writer may rely on the exit, and a tally may miss rows.
+                left = await asyncio.to_thread(Backlog.rows_left, self._folder, self._heir)
+                self._tally.total += max(left - self._tally.waiting, 0)
+
+    @property
+    def _heir(self) -> Label:
+        """A text that goes on from another's takes that one's backlog, whatever its craft were."""
+        apis = self._source.piped.spools[-1].state.apis if self._source.piped else ()
+        return structs.replace(self._label, apis=self._label.apis.union(apis))
 
     async def _run_for_each_fleet(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
         while True:
@@ -148,6 +143,7 @@ class Relay:
             await asyncio.gather(*tasks, return_exceptions=True)
             if stop.is_set():
                 self._source.stop()
+                recorder.tick()
             self._source.detach()
             recorder.close()
             with ExitStack() as stack:
@@ -252,7 +248,7 @@ class Relay:
             if await drained.in_thread(drained.is_empty):
                 del self._lookouts[drained], self._turns[drained]
                 await asyncio.to_thread(drained.close)
-        found = Backlog.left_to(self._folder, self._label, self._source.skipped.notes)
+        found = Backlog.left_to(self._folder, self._heir, self._source.skipped.notes)
         while backlog := await asyncio.to_thread(next, found, None):
             lookout = self._lookouts[backlog] = self._lookout(fleet, backlog.label or self._label)
             lookout.ownership.kept, parcels = await backlog.in_thread(backlog.resume)

@@ -398,16 +398,17 @@ class LiveSource(asyncio.DatagramProtocol):
             await self._until_wanted()
         async for data in ports.read(piped.pipe.descriptor, self._until_wanted, piped.take):
             self._receive(data)
-        self._receive(b"\n")
+        piped.end_line(self._receive)
 
     async def _until_wanted(self) -> None:
         await asyncio.sleep(0)
         while self._stopped or not self.has_room():
             await asyncio.sleep(0.1)
 
-    def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> None:
+    def _receive(self, data: bytes, sender: str = "", origin: Any = None) -> bool:
+        """Whether that gave any rows."""
         if self._stopped:
-            return
+            return False
         self.sender = sender
         rows = self._streams.rows("" if self.is_joined else sender, origin, data, self._udp)
         # Feeds share AIS out by water, but two would both send a radar's targets.
@@ -420,6 +421,7 @@ class LiveSource(asyncio.DatagramProtocol):
         if rows:
             self._reported_s, self._skipped_before = time.monotonic(), self.skipped.counts.copy()
         (self.on_rows or self._rows.extend)(rows)
+        return bool(rows)
 
 
 def _own_addresses() -> set[str]:

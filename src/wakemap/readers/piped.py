@@ -7,7 +7,7 @@ their rows dropped, which restores the header, the clock, and any unfinished lin
 import asyncio
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from wakemap.readers import mavlink
@@ -15,7 +15,7 @@ from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
 from wakemap.readers.ports import Pipe
 from wakemap.readers.reports import Skipped, SourceError
-from wakemap.readers.spool import TAIL_BYTES, Spool, note_decoded
+from wakemap.readers.spool import BLOCK_BYTES, Spool, note_decoded
 from wakemap.readers.streams import Streams
 
 HEAD_BYTES = 1 << 14
@@ -55,7 +55,7 @@ def context(spool: Spool, offset: int) -> tuple[bytes, bytes]:
     lead = spool.read(offset - HEAD_BYTES, offset)
     if len(lead) == offset:
         return spool.state.head * (not lead.startswith(spool.state.head[:64])), lead
-    lead = lead[-TAIL_BYTES:]
+    lead = lead[-BLOCK_BYTES:]
     return head_of(spool), lead[lead.find(b"\n") + 1 :]
 
 
@@ -106,6 +106,12 @@ class Piped:
             spool.note(has_ended=True)
         self.decoded[spool.folder.name] = spool.size
         return spool.read(spool.size - size, spool.size)
+
+    def end_line(self, receive: Callable[[bytes], bool]) -> None:
+        """A last line without its end may be whole. If it gives a row, its rest must give none."""
+        spool = self.spools[-1]
+        if spool.state.given != spool.size and receive(b"\n"):
+            spool.note(given=spool.size)
 
     @property
     def is_long(self) -> bool:

@@ -29,6 +29,7 @@ from wakemap.batch import (
 )
 from wakemap.node.inputs import Positions, columns_of, metres, require
 from wakemap.node.refusal import Refusal
+from wakemap.node.shapes import MeasuredFor
 from wakemap.node.writing.received import Known, Received
 
 MAX_CORNERS = 32
@@ -91,7 +92,8 @@ class Rows(Positions):
     sends. A row of track -2^63 is only counted, in `other`. So is one outside the watched water,
     and one from before the craft's last `discard`. To tell that, `generation` is the latest that
     any reply had given when the oldest row was measured, and `waited_s` is how long the sensor has
-    held the whole batch."""
+    held the whole batch. `measured_for` is as the craft that the sensor was then feeding gave it.
+    Only that craft's discards take the rows."""
 
     t: list[float] = field(default_factory=list)
     vx: list[float] = field(default_factory=list)
@@ -102,6 +104,7 @@ class Rows(Positions):
     watch: Watched | None = None
     waited_s: Annotated[float, Meta(ge=0, le=LATEST_T)] = 0.0
     generation: Annotated[str, Meta(max_length=100)] | None = None
+    measured_for: MeasuredFor | None = None
 
 
 def read(body: dict[str, Any], area: Area, max_rows: int) -> Batch:
@@ -117,10 +120,14 @@ def receive(
     except (msgspec.ValidationError, UnicodeError) as error:
         raise Refusal(422, f"the body has the wrong shape: {error}") from None
     _refuse_near_misses(body)
-    known = None
+    known = measured_for = None
     with suppress(ValueError):  # Another fleet's proves nothing.
         known = None if rows.generation is None else unseal(rows.generation)
-    return Received(_whole(body, rows, area, max_rows), uptime_s, known, rows.waited_s)
+    with suppress(ValueError):
+        if its := rows.measured_for:
+            measured_for = Known(0, its.craft, unseal(its.generation).generation_of(its.craft))
+    batch = _whole(body, rows, area, max_rows)
+    return Received(batch, uptime_s, known, rows.waited_s, measured_for=measured_for)
 
 
 def _refuse_near_misses(body: dict[str, Any]) -> None:
@@ -179,8 +186,9 @@ def remarks(body: dict[str, Any], received: Received) -> dict[str, Any]:
     if batch.watch and len(batch) and not (held := model.in_water(batch.watch.water, batch)).all():
         said["outside"] = int((~held).sum())
     unused = body.keys() - Rows.__struct_fields__
-    if body.get("generation") is not None and received.known is None:
-        unused.add("generation")
+    for name, read in ("generation", received.known), ("measured_for", received.measured_for):
+        if body.get(name) is not None and read is None:
+            unused.add(name)
     if ignored := sorted(unused)[:_NAMED]:
         said["ignored"] = [
             name[:_NAME_LENGTH].encode(errors="replace").decode() for name in ignored
