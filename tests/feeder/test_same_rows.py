@@ -29,6 +29,7 @@ from readers.sentences import T, framed, vdm
 
 from wakemap import WakemapError
 from wakemap.feeder import migrate
+from wakemap.feeder.backlog import Backlog
 from wakemap.feeder.ledger import Ledger
 from wakemap.readers import FileOptions, TableOptions, read_file
 
@@ -118,6 +119,9 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
     with tarfile.open(archive) as packed:
         packed.extractall(tmp_path, filter="data")
     then = json.loads((tmp_path / "craft.json").read_text())
+    for path in tmp_path.glob("wakemap/live-*.sqlite") if archive.name > "0.9" else ():
+        with closing(Backlog(path)) as backlog:  # It can tell that it was unpacked.
+            backlog.adopt()
     with serving(ScriptedCraft()) as craft:
         craft.feeds = then["feeds"]
         listening(feed, craft, address=old_ledgers.ADDRESS)

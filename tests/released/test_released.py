@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tarfile
 from pathlib import Path
+from unittest.mock import ANY
 
 import aiohttp
 import pytest
@@ -66,7 +67,7 @@ def test_its_craft_give_the_same_answers_and_go_on(folder, checkpoints, restored
         now = {c["pattern"]: (c["vx"], c["vy"]) for c in craft.get(POINT)[1]["candidates"]}
         for then in filter(lambda c: c["weight"] > 0.1, said["candidates"]):
             assert now[then["pattern"]] == pytest.approx((then["vx"], then["vy"]), abs=0.2)
-        remarks = {"watch": "assumed", "generation": "0"}
+        remarks = {"watch": "assumed", "generation": "0", "measured_for": ANY}
         assert craft.put(said["feed"], 1, rows()) == (200, said["saved"] | remarks)
         token = ",".join(Caller(fleet.running, i).save(rows(5))["token"] for i in range(4))
         assert craft.status(token)["measurements"] == status["measurements"] + 20
