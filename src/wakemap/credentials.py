@@ -17,7 +17,6 @@ from msgspec.structs import astuple
 from wakemap import rivals
 from wakemap.area import Area
 from wakemap.errors import WakemapError
-from wakemap.labels import Labels
 from wakemap.roster import Roster
 
 FORMAT = 1
@@ -65,7 +64,7 @@ class Bundle(msgspec.Struct, frozen=True):
     packed_coastline: bytes = b""
     peer_port: int = FIRST_PEER_PORT
     packed_hosts: bytes = b""
-    labels: Labels = {}
+    packed_labels: bytes = b""
     """Apart from the roster, so that an earlier release can read that, and name its format."""
 
     @property
@@ -73,6 +72,11 @@ class Bundle(msgspec.Struct, frozen=True):
         """By the craft's name."""
         packed = zlib.decompress(self.packed_hosts) if self.packed_hosts else b"{}"
         return msgspec.json.decode(packed, type=dict[str, str])
+
+    @property
+    def labelled_roster(self) -> bytes:
+        """Raises ValueError if the labels are damaged."""
+        return rivals.packed([self.roster], rivals.labels_in([self.packed_labels]))
 
     @property
     def coastline(self) -> bytes | None:
@@ -102,7 +106,7 @@ class Bundle(msgspec.Struct, frozen=True):
                 public_key(self.private_key),
             ):
                 raise ValueError("its id or its key is not the one in its certificate")
-            _ = self.hosts, self.coastline
+            _ = self.hosts, self.coastline, self.labelled_roster
         except (ValueError, zlib.error) as error:
             raise WakemapError(_DAMAGED.format(error)) from None
 

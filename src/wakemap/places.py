@@ -10,6 +10,7 @@ import re
 import unicodedata
 import zlib
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, NotRequired, TypedDict
 
@@ -64,14 +65,21 @@ def folded(name: str) -> str:
 
 def of_roster(roster: Roster) -> list[Place]:
     texts = roster.all_labels
-    first = msgspec.json.decode(texts.get(PLACES, "[]"), type=list[Place])
-    found: dict[str, Place | None] = {folded(place.name): place for place in first}
+    found: dict[str, Place | None] = {folded(its.name): its for its in _read(texts.get(PLACES))}
     for key, (_, text) in (roster.values or {}).items():
-        if key.startswith(_EACH):
-            place = msgspec.json.decode(text or "null", type=Place | None)
-            found[key.removeprefix(_EACH)] = place
+        if (name := key.removeprefix(_EACH)) != key:
+            given = _read(text and f"[{text}]")
+            found[name] = next((place for place in given if folded(place.name) == name), None)
     in_order = dict.fromkeys([*texts.get(_ORDER, "").split("\n"), *found])
     return [place for name in in_order if (place := found.get(name))]
+
+
+def _read(text: str | None) -> list[Place]:
+    """What a faulty member has garbled is no place, and so stops no read and no new file."""
+    with suppress(msgspec.DecodeError):
+        places = msgspec.json.decode(text or "[]", type=list[Place])
+        return [place for place in places if len(place.lon) == len(place.lat) > 1]
+    return []
 
 
 def in_roster(roster: Roster, places: list[Place]) -> Roster:

@@ -15,7 +15,6 @@ import pytest
 from admin.commands import run, save_lane
 from calls import Caller, call, eventually, rows
 
-from wakemap import rivals
 from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
 from wakemap.credentials import Bundle
@@ -210,7 +209,7 @@ def test_a_retired_craft_is_told_so_by_the_longest_roster(make_fleet):
 
 def roster_of(folder):
     bundle = Bundle.load(folder / "bundles/craft-001")
-    return bundle.open_roster(rivals.packed([bundle.roster], bundle.labels))
+    return bundle.open_roster(bundle.labelled_roster)
 
 
 def test_discard_raises_generations_also_of_retired_craft(tmp_path):

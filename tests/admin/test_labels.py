@@ -6,12 +6,14 @@ from base64 import b64encode
 import pytest
 from admin.commands import run, save_lane
 from calls import Caller, call, eventually
+from msgspec.structs import replace
 
 from wakemap import naming, places, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.client import AsyncOperator, Operator, Unavailable
 from wakemap.credentials import Bundle
+from wakemap.errors import WakemapError
 from wakemap.labels import Label
 from wakemap.places import Place
 
@@ -37,6 +39,16 @@ def test_a_copy_of_the_folder_puts_no_old_places_back(tmp_path, fleets_format):
     second.add_key("sensor")
     second.catch_up([first.signed_roster()])
     assert named_places(Authority(second.folder).roster()) == ["New"]
+
+
+def test_a_bundle_whose_names_are_damaged_is_refused(tmp_path):
+    folder = Authority.create(tmp_path, 3, Area())
+    folder.name_pattern(A, "Ferry")
+    folder.save()
+    bundle = Bundle.load(folder.bundle_folder(0))
+    assert bundle.open_roster(bundle.labelled_roster).pattern_names == {A: "Ferry"}
+    with pytest.raises(WakemapError, match="damaged"):
+        replace(bundle, packed_labels=bundle.packed_labels.replace(b"x\x9c", b"x\x9c\0")).check()
 
 
 def test_names_from_the_fleet_are_saved_without_a_new_roster(tmp_path, caplog):

@@ -9,7 +9,7 @@ import pytest
 from admin.commands import run, save_lane
 from calls import Caller, eventually
 
-from wakemap import places, rivals
+from wakemap import naming, places, rivals
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.client import Operator
@@ -152,6 +152,13 @@ def test_changes_that_were_made_apart_all_hold():
     one, other = posted(first, [b, c, east]), posted(first, [a, moved, c, west])
     assert places.of_roster(rivals.join(one, other)) == [moved, c, east, west]
     assert rivals.join(one, other) == rivals.join(other, one)
+
+
+@pytest.mark.parametrize("text", ["{", '["bay","zone",[],[]]', '["Other","gate",[1,2],[3,4]]'])
+def test_a_garbled_place_hides_no_other_and_can_be_drawn_again(text):
+    roster = naming.labelled(holding(GATE), {"places/bay": text})
+    assert places.of_roster(roster) == [GATE]
+    assert places.of_roster(posted(roster, [GATE, ZONE])) == [GATE, ZONE]
 
 
 def test_places_keep_their_files_order():

@@ -167,7 +167,8 @@ class Authority(Folder):
             )
         with suppress(ValueError):  # `catch_up` names that.
             self._check_against(self.open_roster(bundle.roster))
-        return rivals.packed([bundle.roster], bundle.labels)
+            return bundle.labelled_roster
+        return bundle.roster
 
     def _check_against(self, signed: Roster) -> None:
         """What cannot be undone must be as this folder signed it."""

@@ -141,7 +141,7 @@ class Folder:
             held.packed_coastline,
             held.peer_port,
             self._packed_hosts(),
-            held.labels,
+            self._packed_labels(),
         )
         credentials.make_private_folder(folder)
         write_json(folder / BUNDLE_FILE, bundle)
@@ -162,6 +162,9 @@ class Folder:
     def _packed_hosts(self) -> bytes:
         hosts = zip(self._held.names, self._held.hosts, strict=True)
         return _packed(msgspec.json.encode({name: host for name, host in hosts if host}))
+
+    def _packed_labels(self) -> bytes:
+        return rivals.packed([], self._held.labels) if self._held.labels else b""
 
     def _seeds(self, craft: int) -> tuple[str, ...]:
         hosts = (self._held.hosts[seed] for seed in self.seeds(craft))
@@ -204,7 +207,7 @@ class Folder:
     def _refresh_bundles(self) -> None:
         """Brings the bundles here up to date, for craft that start from them later."""
         roster, land = self._signed_part(), self._held.packed_coastline
-        hosts = self._packed_hosts()
+        hosts, named = self._packed_hosts(), self._packed_labels()
         for craft in self.serving():
             if (folder := self.bundle_folder(craft)).exists():
                 old, seeds = Bundle.load(folder), self._seeds(craft)
@@ -214,7 +217,7 @@ class Folder:
                     packed_coastline=land,
                     seeds=seeds,
                     packed_hosts=hosts,
-                    labels=self._held.labels,
+                    packed_labels=named,
                 )
                 if new != old:
                     write_json(folder / BUNDLE_FILE, new)

@@ -79,7 +79,7 @@ class Revocations:
 
     def with_bundle(self) -> bytes:
         """The roster to start from."""
-        own = rivals.packed([self._bundle.roster], self._bundle.labels)
+        own = self._bundle.labelled_roster
         try:
             with suppress(FileNotFoundError):
                 kept = rivals.revoking(self._path.read_bytes())
