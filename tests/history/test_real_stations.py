@@ -4,7 +4,9 @@ import csv
 import json
 import shutil
 import signal
-from datetime import date
+import sqlite3
+from contextlib import closing
+from datetime import date, timedelta
 from pathlib import Path
 
 import netCDF4
@@ -16,6 +18,7 @@ from history.lanes import GATE, GRID, IN_ZONE, MONDAY, ZONE
 from released.test_released import HERE, unpacked, write_off_the_sunk_craft
 
 from wakemap.client import ClientError, Operator, Unavailable
+from wakemap.history.archive import Archive
 from wakemap.lab.launcher import LocalFleet
 
 pytestmark = pytest.mark.long
@@ -235,3 +238,25 @@ def test_days_that_craft_save_beyond_a_broken_link_are_not_whole(make_fleet):
     assert "Out of reach: craft-000" in run("gate", *in_degrees(GATE), *days).output
     fleet.heal()
     assert as_sent(whole(fleet, token=token), 0.25, 0.25, 0.25, 0)
+
+
+def test_a_backup_has_a_day_whose_tally_was_damaged_behind_its_table(make_fleet, tmp_path):
+    fleet = make_fleet(3, shore=1)
+    days = whole(fleet, token=send(fleet, 0, day=0) + "," + send(fleet, 0, day=1))
+    data = Path(fleet.running.shore[0].data)
+    with closing(sqlite3.connect(data / "history.db", 60)) as db, db:
+        db.execute("update tallies set data = cast(data || 'x' as blob)")
+    file = back_up(fleet, "shore-000", tmp_path)
+    for craft in range(3):
+        fleet.kill(craft)
+    restore(fleet, 3, file)
+    assert len([its for some in Archive(data).contents() for its in some]) >= 2
+    assert as_sent(days, 0.25, 0.25, 0, 0)
+
+
+def test_a_batch_of_next_year_is_not_the_last_day_that_was_measured(make_fleet):
+    fleet, later = make_fleet(3, shore=1), date.today() + timedelta(365)
+    token = send(fleet, 0, day=1) + "," + send(fleet, 1, later.toordinal() - MONDAY)
+    with station(fleet, token=token) as operator:
+        reply = operator.past_gate(FIRST, later, whole=True, **GATE)
+    assert reply["measured"][0] == "2026-01-06" and reply["measured"][1] < str(later)

@@ -188,6 +188,11 @@ class Archive:
         with self._transaction() as db:
             return [serial for (serial,) in db.execute(f"select serial {query}", given)]
 
+    def check(self, craft: int) -> None:
+        """Reads all its tallies. A day's table would hide one that is damaged."""
+        for serial in self._serials("from tallies where craft = ?", craft):
+            self._data(serial)
+
     def near(self, span: Span) -> Iterator[bytes]:
         """Those admitted whose bounds overlap it, in order of their last positions."""
         craft, (first, _), (last, _) = owner(span.first[0]), *span

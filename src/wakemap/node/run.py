@@ -240,7 +240,7 @@ def assemble(
         water=WaterCalls(water, lambda: tokens.generation_text(generations.known())),
         metrics=Metrics(driver, monitor, views, water, learners, reads.sensing, events, metered),
         events=events,
-        backups=Backups(bundle, driver, store, admission, options.data),
+        backups=Backups(bundle, driver, store, admission, options.data, station),
         past=PastCalls(
             bundle, craft, keeping, station, gathering, relaying, ask, (admission, views, recall)
         ),

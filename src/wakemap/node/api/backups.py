@@ -12,6 +12,7 @@ from wakemap.history.archive import Archive
 from wakemap.node.api import http
 from wakemap.node.driver import Driver
 from wakemap.node.past import event_log
+from wakemap.node.past.station import Station
 from wakemap.node.reading.admission import Admission
 from wakemap.node.refusal import Refusal
 from wakemap.node.storage import backups
@@ -31,9 +32,15 @@ def _share(parts: Iterator[bytes]) -> bytearray:
 
 class Backups:
     def __init__(
-        self, bundle: Bundle, driver: Driver, store: Store, admission: Admission, folder: Path
+        self,
+        bundle: Bundle,
+        driver: Driver,
+        store: Store,
+        admission: Admission,
+        folder: Path,
+        station: Station,
     ) -> None:
-        self._folder = folder
+        self._folder, self._station = folder, station
         self._bundle, self._driver, self._store, self._admission = bundle, driver, store, admission
         self._turn = asyncio.Lock()
 
@@ -52,6 +59,7 @@ class Backups:
 
     async def _parts(self) -> Iterator[bytes]:
         """The ledger is no older than the checkpoint, so it has the pages of all its heads."""
+        await self._station.check()
         durable, t = asyncio.Event(), time.time()
         with self._driver as core:
             pack = core.checkpoint()

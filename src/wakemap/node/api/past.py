@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import re
+import time
+from bisect import bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable
 from datetime import date
 from functools import partial, wraps
@@ -228,10 +230,11 @@ class PastCalls:
         finally:
             self._load -= weight
         await self._recall.wait(snapshot.changes)
-        known = self._station.days
+        known = self._station.days  # A row of next year must not become the last week.
+        past = known[: bisect_right(known, self._grid.day(time.time()))] or known
         more = {
             "periods": query.by and each,
-            "measured": [str(date.fromordinal(day)) for day in known[:1] + known[-1:]],
+            "measured": [str(date.fromordinal(day)) for day in past[:1] + past[-1:]],
             "note": "" if whole["hours"] else _why_empty(known, days, bool(whole["missing"])),
             "short_of_room": [*map(self._craft.roster.name, self._gathering.short_of_room)],
         }

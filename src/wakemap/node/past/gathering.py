@@ -89,6 +89,7 @@ class Gathering:
         """What its own craft cannot be asked for, or does not have."""
         self._of_anyone: list[Span] = []
         """What no station in reach has either. A keeper's draft is rougher than theirs."""
+        self._opening = -1
         self._room = asyncio.Semaphore(_AT_ONCE)
         self._session: aiohttp.ClientSession | None = None
 
@@ -129,6 +130,10 @@ class Gathering:
     def fetch_what_is_due(self) -> None:
         """About once a second. A station that is retired may still have what no other has."""
         craft, now, roster = self._craft, time.monotonic(), self._craft.roster
+        if self._opening != self._stock.opening:  # What it has been given may be gone.
+            self._opening = self._stock.opening
+            for source in self._sources.values():
+                source.asked_at, source.pauses = -inf, {}
         heard = craft.everyone.difference(craft.silent())
         linked = {its for its in heard | roster.stations & roster.handing_over if self._url(its)}
         sound = {its for its in linked & heard if self._sources[its].failures < _TRIES}

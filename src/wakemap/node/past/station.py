@@ -24,6 +24,7 @@ from wakemap.node.refusal import Refusal
 from wakemap.replication import Face
 
 _TICK_S, _TABLES_EVERY_S = 1.0, 10.0
+_CHECK_EVERY_S, _REFETCH_TICKS = 86_400.0, 30
 _TURN_S = 0.02
 """For so long, a question has the archive's thread before the next one does."""
 _FIRST_DATED_FORMAT = 9
@@ -62,6 +63,14 @@ class Station:
         return self._past.days
 
     async def run(self) -> None:
+        await asyncio.gather(self._keep_current(), self._keep_checking())
+
+    async def _keep_checking(self) -> None:
+        while True:
+            await asyncio.sleep(_CHECK_EVERY_S)
+            await self.check()
+
+    async def _keep_current(self) -> None:
         while True:
             try:
                 await self._tend()
@@ -92,6 +101,21 @@ class Station:
                 if time.monotonic() > now + _TICK_S:
                     return
             self._tables_at = now + _TABLES_EVERY_S
+
+    async def check(self) -> None:
+        """Returns once its tallies are sound. It waits a while for any that it must fetch again."""
+        stock, archive, had = self._stock, self._keeping.archive, self._stock.accounts
+        opening = stock.opening
+        try:
+            for craft in had:
+                await self._keeping.promptly(archive.check, craft)
+        except OSError:
+            for _ in range(_REFETCH_TICKS):
+                await asyncio.sleep(_TICK_S)
+                now = {key: its.positions for key, its in stock.accounts.items()}
+                is_back = all(now.get(key, 0) >= its.positions for key, its in had.items())
+                if stock.opening > opening and is_back:
+                    return
 
     async def question(self, days: range, asks_craft: bool = True) -> Question:
         craft, stock, roster = self._craft, self._stock, self._craft.roster
