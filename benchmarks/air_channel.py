@@ -7,15 +7,18 @@ from functools import lru_cache, partial
 from operator import itemgetter
 from random import Random
 from statistics import median_low
+from types import SimpleNamespace
 
 import numpy as np
-from air_tapes import tapes
+from air_tapes import cached, day_so_far, tapes
+from draft_cost import GRID
 from modelled_sensor import Sensor
 from msgspec import structs
 from scipy.sparse.csgraph import connected_components
 
 from wakemap import model
 from wakemap.area import Area
+from wakemap.history import Recorder, drafts
 from wakemap.lab.air import area_for
 from wakemap.lab.channel import Channel
 from wakemap.lab.dst.world import Clock
@@ -27,7 +30,7 @@ from wakemap.node.writing.budget import FLEET_BYTES_PER_KBIT, Budget
 from wakemap.replication import Codec, Craft, Effects, Folded, Settings, Site, provisioned
 from wakemap.replication.spread import frames, records, versions
 from wakemap.replication.state import landmarks
-from wakemap.roster import Roster
+from wakemap.roster import FORMAT, Roster
 
 FSYNC_S, FOLD_S = 0.002, 0.006
 DRIFT = 50e-6  # Of a cheap crystal, either way.
@@ -64,7 +67,7 @@ class Node(Sensor):
         self.air, self.me, self.records, self.checkpoint = air, me, provisioned(), []
         self.craft = None
         super().__init__()
-        self.emits_at = 0
+        self.emits_at, self.recorder, self.scans = 0, None, 0
         self.zero, self.rate = air.rng.uniform(0, 1e6), 1 + air.rng.uniform(-DRIFT, DRIFT)
 
     @property
@@ -109,7 +112,7 @@ class Node(Sensor):
         now, io.now = air.clock.now, self.now
         call()
         while fold := self.in_flight and craft.take_fold():
-            fold.done(self.fold(fold.body, fold.fine, fold.piece, fold.ends_step))
+            fold.done(self.tally(fold, self.fold(fold.body, fold.fine, fold.piece, fold.ends_step)))
         for frame in io.take_frames():
             air.send(self, frame)
         if (records := io.take_commit()) is not None:
@@ -156,6 +159,17 @@ class Node(Sensor):
         self.piece_at += air.o["every"]
         return Folded(coarse, fine, young[self.piece_at][1])
 
+    def tally(self, fold, folded):
+        """Its first save has the day so far."""
+        if not self.air.days:
+            return folded
+        records, draft, scans = self.air.days[self.me % len(self.air.days)]
+        if not self.recorder:
+            face, fold = SimpleNamespace(me=self.me, doubts=0), fold._replace(draft=draft)
+            self.recorder = Recorder(GRID, records, lambda *_: None, face, is_coarse=True)
+        seen, self.scans = scans[self.scans % len(scans)], self.scans + 1
+        return self.recorder.add(fold._replace(rows=seen.batch), 0, seen, folded)
+
     def on_saved(self, since, stream, n):
         self.air.saved.append((since, self.air.clock.now, stream, n))
 
@@ -181,13 +195,15 @@ class Air:
             for at, (_, fine) in enumerate(tape)
             if fine
         }
-        roster = Roster(1, tuple(map(str, range(size))))
+        hour = o.get("hour")
+        self.days = hour is not None and cached(day_so_far, o["cache"], *bodies, hour, 600)
+        roster = Roster(1, tuple(map(str, range(size))), format=FORMAT)
         if o.get("station"):
             roster = structs.replace(roster, shore=frozenset({size - 1}))
         self.stations = roster.stations
         diff, patch, rows = map(lru_cache(1 << 14), (model.diff, model.patch, model.measurements))
         add = itemgetter(0)  # So that a mended head stays on its tape.
-        self.codec = Codec(diff, patch, lambda _: roster, rows, add)
+        self.codec = Codec(diff, patch, lambda _: roster, rows, add, drafts=drafts.CODEC)
         self.seen, self.saved, self.seconds, self.senders = defaultdict(list), [], [], []
         self.sent = defaultdict(lambda: [0] * size)
         self.sensing, self.has_stopped, self.changed_at, self.refused_at = False, False, 0, 0

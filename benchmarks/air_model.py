@@ -331,6 +331,7 @@ def run(air, scenario, o):
     ),
 )
 @click.option("--age", default=24.0, help="Hours in service, but for `cold`.")
+@click.option("--hour", type=float, help="Of the day. Without it, saves carry no tallies.")
 @click.option("--craft", default=300)
 @click.option("--range-km", default=5.0)
 @click.option("--loss", default=0.02)

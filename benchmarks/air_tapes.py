@@ -7,6 +7,8 @@ from itertools import accumulate, count, pairwise
 from pathlib import Path
 from random import Random
 
+from draft_cost import Recording, sightings
+
 from wakemap import model
 from wakemap.lab.air import area_for
 from wakemap.lab.bench import ageing
@@ -62,6 +64,20 @@ def with_coarse(cache, kind, motion, age_s, span_s, detail_bytes_s):
             tape.append(budget.publish(tape[-1], fine, second))
         made.append((packed(tape), fines))
     return made
+
+
+def day_so_far(kind, motion, hour, span_s):
+    """For each sector: its recorder's records and draft at that hour, and its next scans."""
+    world = make_world(kind, 5, area_for(48), 48, motion=motion, report_hz=REPORT_HZ)
+    crafts, first_s = {sector: Recording(sector) for sector in SECTORS}, round(3600 * hour)
+    for sector, seen in sightings(world, SECTORS, range(10, first_s + 1, 10), 10):
+        crafts[sector].add(seen)
+    scans = {sector: [] for sector in SECTORS}
+    for sector, seen in sightings(world, SECTORS, range(first_s + 1, first_s + 1800 + span_s), 1):
+        scans[sector] += [seen] * (len(scans[sector]) < span_s)
+    for its in crafts.values():
+        its.recorder.checkpoint()
+    return [(crafts[sector].records, crafts[sector].draft, scans[sector]) for sector in SECTORS]
 
 
 def tapes(span_s, kind, motion, detail_bytes_s, cache, age_s):

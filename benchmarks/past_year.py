@@ -6,52 +6,35 @@ boot for each sortie. The station's archive has copies of those for all craft an
 
 import tempfile
 import time
-from dataclasses import replace
 from datetime import date
-from itertools import islice
 from pathlib import Path
 
 import click
 import numpy as np
+from draft_cost import Recording, sightings
 from msgspec import msgpack, structs
 
-from wakemap import model
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
 from wakemap.client import Operator
-from wakemap.history import Grid, Recorder, tally
+from wakemap.history import Grid, tally
 from wakemap.history.archive import Archive
 from wakemap.history.past import Past
 from wakemap.lab.launcher import LocalFleet
 from wakemap.lab.worlds import make_world
-from wakemap.model.publish.stated import Added
-from wakemap.replication import Fold, joined
 
 GRID, FIRST = Grid(Area()), date(2025, 1, 1).toordinal()
 
 
 def a_day(kind, motion, sectors, every_s):
     """Each craft's tally, and the time that a batch takes."""
-    world, began_t = make_world(kind, 185_702, motion=motion), GRID.start(FIRST)
-    recorders = {s: Recorder(GRID, {}, lambda *_: None, s, bool) for s in sectors}
-    seen_at, boots, took_s = dict.fromkeys(sectors, -1e9), {}, []
-    seconds = range(every_s, 86_400, every_s)
-    for scans in islice(world.traffic(sectors, began_t, seconds), len(seconds)):
-        for sector, batch, _ in scans:
-            t, count = batch.watch.t, len(batch)
-            boot, n = boots.get(sector, (0, 0))
-            boot, n = boots[sector] = (boot + 1, 1) if t - seen_at[sector] > 300 else (boot, n + 1)
-            seen_at[sector], stream = t, joined(sector, boot, boot * 7919)
-            _, row, rows = np.unique(batch.track, return_inverse=True, return_counts=True)
-            batch = replace(batch, seconds=every_s / rows[row], track=None)
-            seen = model.Seen(batch, np.ones(count, bool), Added(((t - every_s, t),)), True)
-            fold = Fold(stream, b"", b"", b"", batch, None, call=(stream, 1, n), position=n)
-            began = time.process_time()
-            recorders[sector].add(fold, 0, seen)
-            took_s.append(time.process_time() - began)
-    return [
-        max(*its.drafts(), *its.sealed.values(), b"", key=len) for its in recorders.values()
-    ], took_s
+    world, crafts = make_world(kind, 185_702, motion=motion), {s: Recording(s) for s in sectors}
+    took_s = []
+    for sector, seen in sightings(world, sectors, range(every_s, 86_400, every_s), every_s):
+        began = time.process_time()
+        crafts[sector].add(seen)
+        took_s.append(time.process_time() - began)
+    return [max(*its.tallies(), b"", key=len) for its in crafts.values()], took_s
 
 
 def moved(recorded, craft, day):

@@ -34,8 +34,8 @@ class _Grain(NamedTuple):
     tick_s: float
 
 
-_GRAINS = _Grain(8, (128, 16, 32), 1024, 1 / 16), _Grain(4, (1024, 256, 512), 32, 30)
-"""The second is for radios. Its first step is most of one vessel's way through a square."""
+_GRAINS = _Grain(8, (128, 16, 32), 1024, 1 / 16), _Grain(4, (256, 32, 96), 32, 30)
+"""The second is for radios. Its first step is a fifth of one vessel's way through a square."""
 
 
 class _Heading(Struct, frozen=True, array_like=True):
