@@ -12,7 +12,7 @@ from wakemap.area import KNOT_M_S, Floats
 from wakemap.batch import SQUARE_M, Squares, Watch
 from wakemap.history import grid as grids
 from wakemap.history.grid import Cover, Grid, Ints, Places
-from wakemap.history.rasters import Kind, OpenRaster, Sums
+from wakemap.history.rasters import WATCHED, Kind, OpenRaster, Sums
 from wakemap.history.tally import Label, Position, Run, Tally, united
 from wakemap.replication import Fold
 
@@ -22,6 +22,8 @@ _MOST_GRIDS = 4
 _JOINED_S, _PAID_S = 20, 120
 """Rows of a track that lie so far apart are joined by a straight line, if the later one has paid
 for most of the gap or for `_PAID_S`. If not, its vessel was out of sight in between."""
+_MOST_SUMS = 200_000
+"""Of traffic. Each takes about a byte, and a draft must fit a message."""
 
 
 class BatchId(NamedTuple):
@@ -52,7 +54,10 @@ class OpenTally:
             self._runs = [*united(self._runs[0])], [*united(self._runs[1])]
             if len(self._runs[0]) + len(self._runs[1]) > _MOST_RUNS:
                 return True
-        return len(self._rasters) >= _MOST_RASTERS
+        traffic = [its.raster.sums[:, :WATCHED] for its in self.sums()]
+        may_be = sum(its.size for its in traffic) > _MOST_SUMS
+        is_large = may_be and sum(map(np.count_nonzero, traffic)) > _MOST_SUMS
+        return is_large or len(self._rasters) >= _MOST_RASTERS
 
     def label(self) -> Label:
         positions, calls = map(united, self._runs)

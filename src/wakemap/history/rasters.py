@@ -129,15 +129,14 @@ class OpenRaster:
         self._leeway, self._busy = np.zeros(3), list[tuple[Ints, NDArray[np.uint32]]]()
         self._rows: list[tuple[Places, Places, Floats]] = []
         self._watches: list[tuple[Ints, Floats, Floats, int]] = []
-        self._place = np.full(grid.size, -1, np.int64)
         self._sums: Sums | None = None
 
     @classmethod
     def of(cls, grid: Grid, packed: PackedRaster) -> "OpenRaster":
         raster = cls(grid, packed.day, packed.kind)
         raster._first_s, raster._last_s = packed.first_s, packed.last_s
-        raster._take(packed.unpacked())
-        raster._leeway = np.array(packed.leeway, float)
+        kept, raster._leeway = packed.unpacked(), np.array(packed.leeway, float)
+        raster._raster = kept._replace(sums=np.ascontiguousarray(kept.sums))
         return raster
 
     def sail(self, places: Places, ways: Places, seconds: Floats) -> None:
@@ -178,11 +177,13 @@ class OpenRaster:
     def _add_up(self) -> None:
         new, (sailed, layers, amounts) = self._raster, self._drawn()
         used = np.concatenate([sailed, *(its[0] for its in (*self._watches, *self._busy))])
-        if len(added := used[self._place[used] < 0]):
-            at = np.searchsorted(new.squares, added := np.unique(added))
-            rest: list[Any] = [np.insert(its, at, 0, axis=0) for its in new[1:]]
-            new = self._take(Raster(np.insert(new.squares, at, added), *rest))
-        place = self._place
+        place = np.full(self._grid.size, -1, np.int32)
+        place[new.squares] = np.arange(len(new.squares))
+        if len(added := used[place[used] < 0]):
+            before = np.searchsorted(new.squares, added := np.unique(added))
+            rest: list[Any] = [np.insert(its, before, 0, axis=0) for its in new[1:]]
+            new = self._raster = Raster(np.insert(new.squares, before, added), *rest)
+            place[new.squares] = np.arange(len(new.squares))
         np.add.at(new.sums.reshape(-1), place[sailed] * LAYERS + layers, amounts)
         for some, bits in self._busy:
             np.bitwise_or.at(new.busy, place[some], bits)
@@ -193,11 +194,6 @@ class OpenRaster:
             new.sums[at, REACH] = np.maximum(new.sums[at, REACH], shares)
             new.hours[at] |= hours
         self._sums, self._rows, self._watches, self._busy = None, [], [], []
-
-    def _take(self, raster: Raster) -> Raster:
-        self._raster = raster = raster._replace(sums=np.ascontiguousarray(raster.sums))
-        self._place[raster.squares] = np.arange(len(raster.squares))
-        return raster
 
     def _drawn(self) -> tuple[Ints, Ints, Floats]:
         """The squares, layers and amounts of the rows that wait. A long way is cut into parts."""

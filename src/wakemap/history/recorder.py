@@ -6,7 +6,7 @@ those do not lead to the draft, the draft is sealed as it is.
 
 A tally is sealed when its rows reach a later day, at a discard, and when a doubt of its disk begins
 or ends. Another history may have any guest too. So guests have a tally of their own, and each is
-also saved alone, as a spare.
+also saved alone, as a spare. A batch of many days would not fit a draft, and is sealed alone.
 """
 
 import logging
@@ -15,6 +15,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple, Protocol
 
+import numpy as np
 from msgspec import msgpack
 
 from wakemap import model
@@ -27,6 +28,9 @@ from wakemap.history.tally import Label, Position, Tally
 from wakemap.replication import Fold, Folded, owner
 
 OPEN = "tally/open"
+_MOST_DAYS, _DAY_S = 4, 86_400
+_MOST_BYTES = 1 << 20
+"""Of a batch that is sealed alone. It takes thousands of days, and a save could not carry more."""
 
 log = logging.getLogger(__name__)
 
@@ -86,13 +90,16 @@ class Recorder:
             label = Label(owner(fold.stream), generation, before, (), (), 0, {})
             return OpenTally(self._grid, Tally(label, ()))
 
-        if place.is_guest:
-            days = _add_to(alone := new_tally(), place, rows, seen)
-            if owner(fold.stream) != self._craft.me:
-                sealed = [*drafts.tallies(fold.draft), msgpack.encode(alone.tally())]
-                return folded._replace(tallies=(*sealed,), days=days)
-            spares.append(msgpack.encode(Draft(self._sheet({True: alone}))))
         start = was.now if fold.position == 1 else was.start
+        if owner(fold.stream) != self._craft.me or _has_many_days(seen):
+            days = _add_to(alone := new_tally(), place, rows, seen)
+            if len(data := msgpack.encode(alone.tally())) > _MOST_BYTES:
+                raise ValueError(f"its rows lie on {len(alone.days):,} days")
+            draft = fold.draft and msgpack.encode(Draft(was.now, start))
+            return folded._replace(draft=draft, tallies=(data,), days=days)
+        if place.is_guest:
+            _add_to(alone := new_tally(), place, rows, seen)
+            spares.append(msgpack.encode(Draft(self._sheet({True: alone}))))
         is_at_it = self._is_at(fold.draft)
         if not is_at_it or self._ends_at(place, generation, seen):
             sealed = self.seal() + ([] if is_at_it else drafts.tallies(fold.draft))
@@ -149,7 +156,11 @@ class Recorder:
 
     def add_again(self, place: BatchId, rows: int, seen: model.Seen | None) -> None:
         """A batch of the learner's log, at a boot."""
-        if place.position > self.reached and place.is_guest in self._open:
+        if (
+            place.position > self.reached
+            and place.is_guest in self._open
+            and not _has_many_days(seen)
+        ):
             self.reached = place.position
             try:
                 _add_to(self._open[place.is_guest], place, rows, seen)
@@ -179,6 +190,15 @@ class Recorder:
         if self._is_at(draft):
             return [msgpack.encode(its.tally()) for _, its in sorted(self._open.items())]
         return drafts.tallies(draft)
+
+
+def _has_many_days(seen: model.Seen | None) -> bool:
+    if seen is None:
+        return False
+    days = {*np.unique(seen.batch.t // _DAY_S).tolist()}
+    for from_t, until_t in seen.added.spans:
+        days.update(range(int(from_t // _DAY_S), int(until_t // _DAY_S) + 1)[: _MOST_DAYS + 1])
+    return len(days) > _MOST_DAYS
 
 
 def _add_to(

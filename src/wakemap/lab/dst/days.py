@@ -18,18 +18,18 @@ from wakemap.area import Area
 from wakemap.batch import Batch, Disc, Watch
 from wakemap.history import BatchId, Grid, Recorder, cover, drafts, summaries, tally
 from wakemap.history.rasters import SECONDS
-from wakemap.history.tally import Label, Scope
+from wakemap.history.tally import Label, Position, Scope
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.answers import answer
 from wakemap.lab.dst.checker import SURVIVED, Violation, counted
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.lab.dst.hosts import Disk, Host
 from wakemap.model.publish.stated import Added
-from wakemap.replication import HEIRS, Fold, Folded, owner
+from wakemap.replication import HEIRS, Fold, Folded, owner, stream_name
 
 GRID, FIRST_DAY = Grid(Area()), 739_000
 _DAY_S, _SAILED_S = 20.0, 100.0
-_LATE, _DISCARDS = 0.05, 0.003
+_LATE, _DISCARDS, _LONG_EVERY = 0.05, 0.003, 97
 _LOG, _LOGGED = "days/log", 20
 _Logged = list[tuple[BatchId, int, int]]
 
@@ -43,6 +43,8 @@ class Calendar:
         self.generations: dict[int, int] = {}
         self.disks = defaultdict[int, set[Disk]](set)
         """By craft, those on which its batches were folded."""
+        self.places: dict[Position, int] = {}
+        """The day of the batch there, unless that was only counted."""
         self.discards = Counter[int]()
         self._batches = defaultdict[tuple[int, int, int], int](int)
         """By generation, day and craft."""
@@ -74,7 +76,8 @@ class Calendar:
         t, (x, y) = GRID.start(self.days[batch]) + 600, GRID.square_m * np.add((column, row), 0.5)
         watch, seconds = Watch(t, 1, Disc(x, y, 10)), one * _SAILED_S / len(one)
         its = Batch(t * one, x * one, y * one, one, 0 * one, watch=watch, seconds=seconds)
-        return model.Seen(its, one > 0, Added(((t - 1, t),)), False)
+        since_t = t - (1 if batch % _LONG_EVERY else 5 * 86_400)
+        return model.Seen(its, one > 0, Added(((since_t, t),)), False)
 
 
 class Tallying(Host):
@@ -113,7 +116,9 @@ class Tallying(Host):
             self._log.append((BatchId.of(fold), batch, generation))
             self._write(_LOG, msgpack.encode(self._log))
         fold = fold._replace(rows=range(toy.rows_in(1 << batch)))
-        return self.recorder.add(fold, generation, calendar.seen(batch, generation), folded)
+        if seen := calendar.seen(batch, generation):
+            calendar.places[fold.stream, fold.position] = calendar.days[batch]
+        return self.recorder.add(fold, generation, seen, folded)
 
 
 def served(host: Host) -> Iterator[bytes]:
@@ -145,6 +150,19 @@ def check_saved(fleet: Fleet) -> None:
         for data in served(host):
             if unsaved := [b for b, _ in contents(data)[1] if not fleet.checker.shown >> b & 1]:
                 raise Violation(f"a tally of unsaved batches: {unsaved[:8]} at {host}")
+
+
+def check_dates(fleet: Fleet, calendar: Calendar) -> None:
+    """The lists of boots tell the day of each batch that they count."""
+    for face in [host.craft.face for host in fleet.serving if host.craft][:2]:
+        for craft in face.readings:
+            counts = face.counts_since(craft, 0) or {}
+            for stream, dates in (face.dates(craft, 0) or {}).items():
+                ends = [position for position, _, _ in dates[1:]] + [counts[stream] + 1]
+                for (position, first, last), end in zip(dates, ends, strict=False):
+                    found = (calendar.places.get((stream, n)) for n in range(position, end))
+                    if any(day and not first <= day <= last for day in found):
+                        raise Violation(f"misdated: {stream_name(stream)} from {position} on")
 
 
 def _in_days(found: Iterable[bytes], calendar: Calendar) -> int:

@@ -12,7 +12,7 @@
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from functools import partial
+from functools import lru_cache, partial
 from itertools import islice
 from math import inf
 from typing import NamedTuple
@@ -44,6 +44,10 @@ class _Holders(NamedTuple):
     """If not, they are enough, or one of them is to find more."""
 
 
+_shared = lru_cache(256)(_Holders)
+"""Most tallies have the same few."""
+
+
 class Tallies(Part):
     def __init__(
         self,
@@ -57,7 +61,7 @@ class Tallies(Part):
         self._placement, self._saves, self._fetching = placement, saves, fetching
         self._cold = shared.ledger.cold
         self._holders = {
-            bytes.fromhex(key.removeprefix(_RECORD)): msgpack.decode(data, type=_Holders)
+            bytes.fromhex(key.removeprefix(_RECORD)): _shared(*msgpack.decode(data, type=_Holders))
             for key, data in records.items()
             if key.startswith(_RECORD)
         }
@@ -105,7 +109,7 @@ class Tallies(Part):
         me, others = self._members.me, frozenset(others) - {self._members.me}
         crafts = {me, *others} - self._members.roster.stations
         are_few = are_few and not self._placement.are_enough(crafts, craft_of(name))
-        if self._holders.get(name) != (new := _Holders(others, are_few)):
+        if self._holders.get(name) != (new := _shared(others, are_few)):
             self._holders[name] = new
             self._io.write(_RECORD + name.hex(), msgpack.encode((sorted(others), are_few)))
         if are_few:
