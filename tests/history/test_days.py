@@ -27,7 +27,8 @@ WATER = places.ZoneWater(GRID, shapely.Polygon(zip(*ZONE.values(), strict=True))
 class Craft:
     """A learner and a recorder on a ledger, which has all that they write."""
 
-    def __init__(self, me=0, grid=GRID):
+    def __init__(self, me=0, grid=GRID, is_coarse=False):
+        self._is_coarse = is_coarse
         self.me, self.grid, self.ledger, self.written = me, grid, {}, 0
         self.sums, self.boots, self.batches = (b"", b""), 0, 0
         self.draft, self.sealed = b"", []
@@ -38,7 +39,7 @@ class Craft:
         records = {key: value for key, value in self.ledger.items() if value}
         face = SimpleNamespace(me=self.me, summaries={}, real_now=0.0, doubts=0)
         adoption = SimpleNamespace(news=lambda _: (), with_ids=lambda fine, _: fine)
-        self.recorder = Recorder(self.grid, records, self._write, face)
+        self.recorder = Recorder(self.grid, records, self._write, face, self._is_coarse)
         self._learners = Learners(face, records, self._write, adoption, recorder=self.recorder)
 
     def _write(self, key, value):

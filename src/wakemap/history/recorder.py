@@ -142,8 +142,8 @@ class Recorder:
         newest = max((day for its in found for day in its.days), default=math.inf)
         if seen is None:
             return False
-        last_t = seen.batch.watch.t if seen.batch.watch else seen.batch.t.max(initial=0)
-        return self._grid.day(last_t - 1e-3) > newest
+        watched_t = seen.batch.watch.t - 1e-3 if seen.batch.watch else 0
+        return self._grid.day(seen.batch.t.max(initial=watched_t)) > newest
 
     def _may_be_of_a_copy(self, place: BatchId) -> bool:
         """The earlier guests may be too old to have spares, so they must not share its tally."""
