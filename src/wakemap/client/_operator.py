@@ -17,6 +17,7 @@ from numpy.typing import ArrayLike
 
 from wakemap.client import _vessels, shapes
 from wakemap.client._arrays import unix_seconds
+from wakemap.client._edits import Edits
 from wakemap.client._http import (
     TOKEN_HEADER,
     Attempt,
@@ -166,7 +167,7 @@ class AsyncOperator(AsyncPast):
         self._version: dict[str, int] = {}
         """That of the last read."""
         self._left_out: list[str] = []
-        self._edits: dict[str, int] = {}
+        self._edits = Edits()
         self.lost: dict[str, int] = {}
         """The streams that it had seen up to these counts, which no craft has any more."""
 
@@ -360,10 +361,8 @@ class AsyncOperator(AsyncPast):
         return self._token
 
     def _take(self, reply: Reply, announced: Mapping[str, int], events: Mapping[str, str]) -> bool:
-        if "edits" in reply:  # Names and places have these in place of a token.
-            if any(reply["edits"].get(key, 0) < n for key, n in self._edits.items()):
-                return False
-            self._edits = reply["edits"]
+        if "edits" in reply and not self._edits.take(reply["edits"], time.monotonic()):
+            return False
         if "version" in reply:
             if not all(reflects(reply, stream, n) for stream, n in announced.items()):
                 return False
