@@ -5,12 +5,13 @@ from functools import partial
 from random import Random
 
 import pytest
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from wakemap.history import drafts
 from wakemap.lab.dst import days, toy
 from wakemap.lab.dst.fleet import Fleet
 from wakemap.replication import HEIRS, LIMITS, wire
+from wakemap.replication.saving.bequest import LAST
 
 LINKS = pytest.mark.parametrize("in_range", [None, lambda a, b: True], ids=["direct", "radio"])
 
@@ -134,3 +135,11 @@ def test_a_boot_tells_every_craft_the_days_of_its_batches():
     days.check_dates(fleet, fleet.calendar)
     (dates,) = fleet.hosts[3].craft.face.dates(0, 0).values()
     assert (dates[0][0], dates[-1][1:]) == (1, (days.FIRST_DAY + 2,) * 2)
+
+
+def test_what_both_formats_compare_or_sum_up_has_the_bytes_of_format_8():
+    fleet = Days(format_=8)
+    fleet.sail(1)
+    (head,) = fleet.origin.craft.face.summaries.values()
+    ((_, (link,), *_), *_) = msgpack.decode(toy.CODEC.whole(head).data)
+    assert (len(link), LAST.hex()) == (9, "94c0c090c0")
