@@ -14,7 +14,7 @@ The craft packs a checkpoint, waits until all that it had written by then is on 
 In that order each part has what the one before refers to. The shelf's stamps are left out, so the restored craft checks its pages again. The storms already restore ledgers and checkpoints of different ages.
 
 We first meant to give the file to any operator key. But a ledger has the last rows in full, and a radio's keys. Asking for the authority's signature would have put the signing keys into a nightly job.
-So the file is encrypted under the bundles' secret, in numbered parts, and either API key may fetch it. That also finds any damage, and a missing end. `backup` itself can check only that the end is there.
+So the file is encrypted (at first under the bundles' secret, [which a thief has too](bugs/a-thiefs-bundle-opened-backups.md)), in numbered parts, and either API key may fetch it. That also finds any damage, and a missing end. `backup` itself can check only that the end is there.
 
 `restore` writes `restored` before the ledger. The ledger also names a canary that the new folder lacks, so the craft knows that it is a copy even if the mark is deleted. It refuses a folder that has a ledger, since putting an old copy over a good disk makes a bad one.
 

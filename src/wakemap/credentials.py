@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec.structs import astuple
 
 from wakemap import rivals
@@ -41,6 +42,7 @@ _OPERATORS_KEY = "operator.own."
 _NAMES = b"wakemap names\0"
 _CERTIFICATE_BYTES = SIGNATURE_BYTES + 2 + 32
 _HASH_DIGITS = 16
+_CURVE_PRIME = 2**255 - 19
 _DAMAGED = "this craft's bundle is damaged: {}. Copy it again from the fleet's folder"
 
 _T = TypeVar("_T")
@@ -148,6 +150,14 @@ def verify(public_key: bytes, purpose: bytes, signed: bytes) -> bytes:
 
 def public_key(private_key: bytes) -> bytes:
     return Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+
+
+def shared_secret(private_key: bytes, others_public_key: bytes) -> bytes:
+    """Only the holders of these two signing keys can work it out: X25519, on the same points."""
+    y = int.from_bytes(others_public_key, "little") % (1 << 255)
+    u = (1 + y) * pow(1 - y, -1, _CURVE_PRIME) % _CURVE_PRIME  # RFC 7748, section 4.1.
+    own = X25519PrivateKey.from_private_bytes(hashlib.sha512(private_key).digest()[:32])
+    return own.exchange(X25519PublicKey.from_public_bytes(u.to_bytes(32, "little")))
 
 
 def sign_roster(authority: bytes, roster: Roster) -> bytes:

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -131,6 +132,13 @@ class Secrets(msgspec.Struct):
 
     def retired_names(self) -> list[str]:
         return [self.names[craft] for craft in sorted(self.retired)]
+
+
+def signing_key_beside(bundle: Path) -> bytes:
+    """Empty unless that bundle lies in its fleet's folder."""
+    if not (path := bundle.resolve().parent.parent / FLEET_FILE).exists():
+        return b""
+    return credentials.read_json(path, Secrets, "a fleet's file", FILE_FORMAT).signing_key
 
 
 def is_host(text: str) -> bool:

@@ -12,7 +12,7 @@ bundles/NAME/    goes to the craft, with a sensor.key of its own
 data/NAME/       goes to the craft once, before its first start
 """
 
-import secrets
+import hmac
 import zlib
 from collections.abc import Sequence
 from contextlib import suppress
@@ -125,7 +125,15 @@ class Folder:
             store.commit(provisioned())
 
     def write_bundle(self, craft: int) -> None:
-        held, folder, private_key = self._held, self.bundle_folder(craft), secrets.token_bytes(32)
+        """A craft's key opens its backups, so every copy of this folder gives it the same one."""
+        held, folder, name = self._held, self.bundle_folder(craft), self.name(craft)
+        whose = f"craft key {craft} {name} {held.nonces.get(name)}"
+        private_key = hmac.digest(held.signing_key, whose.encode(), "sha256")
+        with suppress(WakemapError, ValueError):  # Up to release 0.9.0, they were drawn.
+            old = Bundle.load(folder)
+            certificate = credentials.sign_certificate(held.signing_key, craft, old.private_key)
+            if old.certificate == certificate:
+                private_key = old.private_key
         bundle = Bundle(
             credentials.FORMAT,
             held.fleet,

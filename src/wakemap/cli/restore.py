@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from wakemap.admin.fleet_file import signing_key_beside
 from wakemap.cli import _ask
 from wakemap.cli._options import FILE, FOLDER
 from wakemap.credentials import Bundle
@@ -24,7 +25,7 @@ def command(file: Path, bundle: Path, data: Path) -> None:
     """
     (own := Bundle.load(bundle)).check()
     try:
-        about = backups.restore(file, own, data)
+        about = backups.restore(file, own, data, signing_key_beside(bundle))
         if not os.geteuid():  # The craft runs as the owner of its bundle.
             owner = bundle.stat()
             for path in data, *data.iterdir():

@@ -45,7 +45,7 @@ class Backups:
         self._turn = asyncio.Lock()
 
     async def send(self, request: web.Request) -> web.StreamResponse:
-        """A backup, with all that the craft counts now. Only a bundle of the fleet opens it."""
+        """A backup, with all that the craft counts now. Only its own bundle opens it."""
         async with self._turn:  # Each holds a checkpoint in memory.
             http.check_key_again(request)
             self._admission.require_ready()

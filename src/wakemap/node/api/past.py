@@ -146,9 +146,8 @@ class PastCalls:
             reply = await self._keeping.answer(asked)
         except OSError as error:
             raise Refusal(503, f"this craft cannot read its past days: {error}") from None
-        return web.Response(
-            body=messages.sealed(self._bundle, reply), content_type=messages.MEDIA_TYPE
-        )
+        body = messages.sealed(self._bundle, reply, sent * (roster.format >= messages.PRIVATE_FROM))
+        return web.Response(body=body, content_type=messages.MEDIA_TYPE)
 
     def beside(
         self, usual: http.Handler, dated: Callable[[web.Request], Awaitable[dict[str, Any]]]

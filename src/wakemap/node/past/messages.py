@@ -1,7 +1,8 @@
 """What a station asks of an archive and what it is told.
 
 A bundle holds no API key and no authority for TLS. So over HTTP each message is signed by the
-member that wrote it, and encrypted under a secret of the fleet's bundles.
+member that wrote it, and encrypted under a secret of the fleet's bundles. A stolen craft has that,
+so from format 9 a reply is also encrypted for the station that asked.
 """
 
 import hmac
@@ -12,10 +13,11 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec import Struct, msgpack
 
-from wakemap.credentials import Bundle, sign, verify
+from wakemap.credentials import Bundle, shared_secret, sign, verify
 from wakemap.history.tally import Label, Position, Span
 
 PATH, MEDIA_TYPE = "/v1/tallies", "application/octet-stream"
+PRIVATE_FROM = 9
 _NONCE_BYTES = 12
 _T = TypeVar("_T", "TallyRequest", "TallyReply")
 
@@ -58,22 +60,46 @@ class TallyReply(Struct, array_like=True, tag=1):
     holder: int = 0
 
 
-def _cipher(bundle: Bundle) -> ChaCha20Poly1305:
-    return ChaCha20Poly1305(hmac.digest(bundle.token_secret, b"wakemap tallies", "sha256"))
+class _Envelope(Struct, array_like=True):
+    certificate: bytes
+    signed: bytes
+    is_private: bool = False
+    """Release 0.9.0 reads none that has this field."""
 
 
-def sealed(bundle: Bundle, message: TallyRequest | TallyReply) -> bytes:
-    signed = bundle.certificate, sign(bundle.private_key, b"message", msgpack.encode(message))
-    nonce = os.urandom(_NONCE_BYTES)
-    return nonce + _cipher(bundle).encrypt(nonce, msgpack.encode(signed), None)
+def _cipher(secret: bytes) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(hmac.digest(secret, b"wakemap tallies", "sha256"))
+
+
+def _encrypted(secret: bytes, plain: bytes) -> bytes:
+    return (nonce := os.urandom(_NONCE_BYTES)) + _cipher(secret).encrypt(nonce, plain, None)
+
+
+def _decrypted(secret: bytes, data: bytes) -> bytes:
+    try:
+        return _cipher(secret).decrypt(data[:_NONCE_BYTES], data[_NONCE_BYTES:], None)
+    except InvalidTag:
+        raise ValueError("it is not of this fleet, or not for this member") from None
+
+
+def _envelope(bundle: Bundle, data: bytes) -> _Envelope:
+    return msgpack.decode(_decrypted(bundle.token_secret, data), type=_Envelope)
+
+
+def sealed(bundle: Bundle, message: TallyRequest | TallyReply, answering: bytes = b"") -> bytes:
+    """With the sealed request that it is `answering`, only the writer of that can open it."""
+    signed = sign(bundle.private_key, b"message", msgpack.encode(message))
+    if answering:
+        _, key = bundle.open_certificate(_envelope(bundle, answering).certificate)
+        signed = _encrypted(shared_secret(bundle.private_key, key), signed)
+    envelope = bundle.certificate, signed, *[True] * bool(answering)
+    return _encrypted(bundle.token_secret, msgpack.encode(envelope))
 
 
 def opened(bundle: Bundle, data: bytes, kind: type[_T]) -> tuple[int, _T]:
     """With the member that wrote it. Raises ValueError unless it is one of this fleet."""
-    try:
-        plain = _cipher(bundle).decrypt(data[:_NONCE_BYTES], data[_NONCE_BYTES:], None)
-    except InvalidTag:
-        raise ValueError("it is not of this fleet") from None
-    certificate, signed = msgpack.decode(plain, type=tuple[bytes, bytes])
-    member, key = bundle.open_certificate(certificate)
+    envelope = _envelope(bundle, data)
+    (member, key), signed = bundle.open_certificate(envelope.certificate), envelope.signed
+    if envelope.is_private:
+        signed = _decrypted(shared_secret(bundle.private_key, key), signed)
     return member, msgpack.decode(verify(key, b"message", signed), type=kind)

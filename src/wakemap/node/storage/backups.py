@@ -1,11 +1,11 @@
 """A backup's file, and how it becomes a data folder.
 
-    title | salt | parts, each after its length | an empty part
+    title | salt | its member's certificate, and parts, each after its length | an empty part
 
 The parts are `About`, and then the records of the ledger, the checkpoint and the shelf, the tallies
 and the events. They keep their format, so the craft migrates them as it does any old folder. Each
-part is encrypted under a secret of the fleet's bundles: a ledger has recent rows and a radio's
-keys, which no API key gives.
+part is encrypted under a secret that only its member and the fleet's authority share: a ledger has
+recent rows and a radio's keys. Release 0.9.0 wrote no certificate, and used the bundles' secret.
 """
 
 import hmac
@@ -21,7 +21,14 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 from msgspec import Raw, Struct, msgpack
 
-from wakemap.credentials import Bundle, make_private_folder, sync, write_private
+from wakemap.credentials import (
+    Bundle,
+    make_private_folder,
+    public_key,
+    shared_secret,
+    sync,
+    write_private,
+)
 from wakemap.errors import WakemapError
 from wakemap.history.archive import Archive
 from wakemap.node.past import event_log
@@ -51,8 +58,8 @@ class _Part(Struct, omit_defaults=True):
     events: bytes = b""
 
 
-def _cipher(bundle: Bundle, salt: bytes) -> ChaCha20Poly1305:
-    return ChaCha20Poly1305(hmac.digest(bundle.token_secret, _TITLE + salt, "sha256"))
+def _cipher(secret: bytes, salt: bytes) -> ChaCha20Poly1305:
+    return ChaCha20Poly1305(hmac.digest(secret, _TITLE + salt, "sha256"))
 
 
 def packed(
@@ -65,7 +72,8 @@ def packed(
     events: bytes = b"",
 ) -> Iterator[bytes]:
     """The shelf and the tallies come last: records leave the ledger only once they are there."""
-    cipher = _cipher(bundle, salt := os.urandom(_SALT_BYTES))
+    secret = shared_secret(bundle.private_key, bundle.authority)
+    cipher = _cipher(secret, salt := os.urandom(_SALT_BYTES))
     parts = chain(
         [About(FORMAT, bundle.craft, t)],
         (_Part(records={key: value}) for key, value in records.items()),
@@ -74,7 +82,7 @@ def packed(
         (_Part(tallies=some) for some in tallies),
         [_Part(events=events)] * bool(events),
     )
-    yield _TITLE + salt
+    yield _TITLE + salt + len(bundle.certificate).to_bytes(_LENGTH_BYTES) + bundle.certificate
     for number, part in enumerate(chain(map(msgpack.encode, parts), [b""])):
         sealed = cipher.encrypt(number.to_bytes(12), part, None)
         yield len(sealed).to_bytes(_LENGTH_BYTES) + sealed
@@ -93,9 +101,36 @@ def sealed_parts(file: BinaryIO) -> Iterator[bytes]:
         yield file.read(length)
 
 
-def _opened(file: BinaryIO, bundle: Bundle) -> Iterator[bytes]:
-    cipher = _cipher(bundle, next(sealed := sealed_parts(file)))
-    for number, part in enumerate(sealed):
+def _check_member(path: str, craft: int, bundle: Bundle) -> None:
+    if craft != bundle.craft:
+        its, own = map(bundle.open_roster(bundle.roster).name, (craft, bundle.craft))
+        raise WakemapError(f"{path} is a backup of {its}, but the bundle is {own}'s")
+
+
+def _secret(path: str, certificate: bytes, bundle: Bundle, signing_key: bytes) -> bytes | None:
+    """None if that is no certificate of this fleet."""
+    try:
+        craft, key = bundle.open_certificate(certificate)
+    except ValueError:
+        return None
+    _check_member(path, craft, bundle)
+    if key == public_key(bundle.private_key):
+        return shared_secret(bundle.private_key, bundle.authority)
+    if not signing_key:
+        name = bundle.open_roster(bundle.roster).name(craft)
+        raise WakemapError(
+            f"{path} was made under another key of {name}, so only the fleet's folder opens it. Run"
+            f" there `wakemap restore FILE --bundle bundles/{name} --data data/{name}`, pack"
+            " the craft, and install that without --backup"
+        )
+    return shared_secret(signing_key, key)
+
+
+def _opened(file: BinaryIO, bundle: Bundle, signing_key: bytes) -> Iterator[bytes]:
+    salt, first = next(sealed := sealed_parts(file)), next(sealed)
+    secret = _secret(file.name, first, bundle, signing_key)
+    cipher = _cipher(secret or bundle.token_secret, salt)
+    for number, part in enumerate(sealed if secret else chain([first], sealed)):
         try:
             yield cipher.decrypt(number.to_bytes(12), part, None)
         except InvalidTag:
@@ -109,7 +144,7 @@ def data_in(folder: Path) -> list[str]:
     return sorted(path.name for path in files if path.name.partition(".")[0] in _DATA)
 
 
-def restore(path: Path, bundle: Bundle, folder: Path) -> About:
+def restore(path: Path, bundle: Bundle, folder: Path, signing_key: bytes = b"") -> About:
     """Into a folder that has no data. The ledger comes last, so a crash leaves only a lost disk."""
     if held := data_in(folder):
         raise WakemapError(
@@ -118,13 +153,10 @@ def restore(path: Path, bundle: Bundle, folder: Path) -> About:
             " craft and move that data away"
         )
     with open(path, "rb") as file:
-        about = msgpack.decode(next(parts := _opened(file, bundle)), type=About)
+        about = msgpack.decode(next(parts := _opened(file, bundle, signing_key)), type=About)
         if about.format > FORMAT:
             raise WakemapError(f"{path} was made by a newer wakemap; upgrade this one")
-        if about.craft != bundle.craft:
-            name = bundle.open_roster(bundle.roster).name
-            its, own = name(about.craft), name(bundle.craft)
-            raise WakemapError(f"{path} is a backup of {its}, but the bundle is {own}'s")
+        _check_member(file.name, about.craft, bundle)
         was_there = folder.exists()
         shutil.rmtree(draft := folder / _DRAFT, ignore_errors=True)
         make_private_folder(draft)
