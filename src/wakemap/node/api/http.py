@@ -7,6 +7,7 @@ import re
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from contextvars import ContextVar
 from typing import Any, TypeVar, get_args
 
@@ -245,6 +246,18 @@ def check_key_again(request: web.Request) -> None:
     """After any wait that the caller can prolong, since its key may have been revoked meanwhile."""
     if roster := _KEYED_BY.get():
         _valid_kind(request, roster())
+
+
+def key_test(request: web.Request) -> Callable[[], bool]:
+    """Whether the call's key still works, for an effect that may come after the reply."""
+    roster = _KEYED_BY.get()
+
+    def works() -> bool:
+        with suppress(Refusal):
+            return not roster or bool(_valid_kind(request, roster()))
+        return False
+
+    return works
 
 
 def _check_headers(request: web.Request) -> None:

@@ -97,9 +97,9 @@ class Generations:
 
     def judge(self, fold: Fold) -> tuple[Fold, int] | None:
         """The fold with a `Batch` for its `Received`, and the generation of the new sums.
-        None if it is doubtful."""
+        None if it is doubtful, or its key is revoked."""
         dating = self.date(owner(fold.stream), fold.rows, self._of_body(fold.fine))
-        if dating.is_doubtful:
+        if dating.is_doubtful or not fold.rows.key_works():
             return None
         return fold._replace(rows=fold.rows.since(dating.age_s)), dating.generation
 

@@ -1,5 +1,6 @@
 """A batch while it waits to be folded, with all that dates its rows against a discard."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from math import inf
 from typing import NamedTuple
@@ -41,6 +42,9 @@ class Received:
     """Its feed's stream and serial, and its number."""
     measured_for: Known | None = None
     """The craft that its sensor was feeding then, with the last that it has heard from that."""
+
+    key_works: Callable[[], bool] = lambda: True
+    """That of its call, which may be revoked while it waits."""
 
     @property
     def clocks(self) -> tuple[float, float]:
