@@ -185,3 +185,53 @@ def test_an_installation_that_failed_gets_its_feeder_when_it_is_repeated(card):
     assert install(card, packed(card)).exit_code == 1
     obstacle.unlink()
     assert install(card).exit_code == 0 and enabled(card) == {"wakemap", "wakemap-feed"}
+
+
+def options_of(card, service="wakemap"):
+    return (card / "etc/default" / service).read_text()
+
+
+def test_a_further_option_keeps_the_duty(card):
+    install(card, packed(card), "--node", "--radio wlan0 --radio-kbit=1000 --duty 2.8 --seed a:1")
+    assert install(card, "--node", "--radio wlan1 --raw-frames --seed b:1").exit_code == 0
+    now = "--radio wlan1 --radio-kbit=1000 --duty 2.8 --seed b:1 --raw-frames"
+    assert options_of(card) == f'WAKEMAP_OPTIONS="{now}"\n'
+    assert install(card, "--node", "").exit_code == 0
+    assert options_of(card) == 'WAKEMAP_OPTIONS=""\n'
+
+
+@pytest.mark.parametrize(
+    "service, text, cause",
+    [
+        ("wakemap", '"--radio wlan0 --duty 2.8"', "--duty needs"),
+        ("wakemap", "--radio wlan0 \\\n --duty 2.8", "--duty needs"),
+        ("wakemap", "'--radio wlan0", "cannot read"),
+        ("wakemap", "--tls /etc/own.pem --coastline /etc/missing", "does not exist"),
+        ("wakemap-feed", "--craft craft-000", "sends to this craft"),
+    ],
+)
+def test_the_options_that_a_card_has_are_checked_too(card, service, text, cause):
+    install(card, packed(card))
+    (card / "etc/own.pem").touch()
+    (card / "etc/default/wakemap").write_text("WAKEMAP_OPTIONS=--tls=/etc/own.pem\n")
+    assert install(card).exit_code == 0
+    (path := card / "etc/default" / service).write_text(f"WAKEMAP_OPTIONS={text}\n")
+    refused = install(card)
+    assert refused.exit_code and cause in refused.output and str(path) in refused.output
+
+
+@pytest.mark.parametrize("is_moved", [False, True], ids=["a clone", "a move"])
+def test_an_earlier_address_is_dropped_and_all_else_stays(card, fleet, is_moved):
+    install(card, packed(card), "--node", "--advertise boat-a:7403 --api 0.0.0.0:80 --max-rows 9")
+    (card / "etc/default/wakemap-feed").write_text("WAKEMAP_API=https://boat-a:80\nOTHER=1\n")
+    assert "Dropped" not in install(card, packed(card)).output
+    if is_moved:
+        fleet.move(0, "boat-e")
+        fleet.write_bundle(0)
+    else:
+        for folder in "etc/wakemap", "var/lib/wakemap":
+            shutil.rmtree(card / folder)
+    done = install(card, packed(card, "craft-000" if is_moved else "craft-001"))
+    assert done.output.count("Dropped") == 2
+    assert options_of(card) == 'WAKEMAP_OPTIONS="--api 0.0.0.0:80 --max-rows 9"\n'
+    assert options_of(card, "wakemap-feed") == "OTHER=1\n"

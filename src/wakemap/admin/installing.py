@@ -5,6 +5,7 @@ network may change it.
 """
 
 import os
+import shlex
 import shutil
 import subprocess
 import sysconfig
@@ -33,7 +34,7 @@ def is_in_sight(path: Path) -> bool:
 class Machine:
     def __init__(self, root: Path | None) -> None:
         """A `root` is that of a card which is mounted here, so nothing is started."""
-        self._root, self._is_live = (root or Path("/")).resolve(), root is None
+        self.root, self._is_live = (root or Path("/")).resolve(), root is None
         self._program = Path(sysconfig.get_path("scripts")) / "wakemap"
         if os.geteuid() or not all(map(shutil.which, ("systemctl", "systemd-sysusers"))):
             raise WakemapError("installing takes root, and systemd")
@@ -43,7 +44,7 @@ class Machine:
             raise WakemapError(f"a service cannot see {self._program}; put it in /opt/wakemap")
 
     def installed(self) -> Bundle | None:
-        folder = self._root / _BUNDLE
+        folder = self.root / _BUNDLE
         return Bundle.load(folder) if (folder / BUNDLE_FILE).exists() else None
 
     def take(
@@ -55,7 +56,7 @@ class Machine:
             bundle.fleet,
             bundle.craft,
         )
-        folders = [self._root / its for its in (_BUNDLE, _DATA, _BACKLOG)]
+        folders = [self.root / its for its in (_BUNDLE, _DATA, _BACKLOG)]
         names = {path.name for folder in folders for path in folder.glob("*")} - {"lost+found"}
         if names and not is_known:
             raise WakemapError(
@@ -75,33 +76,36 @@ class Machine:
 
     def has_services(self) -> bool:
         """They come last, so an installation that failed has none."""
-        return (self._root / _UNITS / "wakemap.service").exists()
+        return (self.root / _UNITS / "wakemap.service").exists()
 
-    def has_settings(self, service: str) -> bool:
-        return self._settings(service).exists()
+    def file_of(self, service: str) -> Path:
+        return self.root / "etc/default" / service
 
-    def forget(self, service: str) -> None:
-        self._settings(service).unlink(missing_ok=True)
+    def _lines(self, service: str) -> list[str]:
+        path = self.file_of(service)
+        return path.read_text().replace("\\\n", "").splitlines() if path.exists() else []
 
-    def configure(self, service: str, **settings: str) -> None:
-        """Any others in its file stay."""
-        (path := self._settings(service)).parent.mkdir(0o755, exist_ok=True)
-        old = path.read_text().splitlines() if path.exists() else []
-        lines = [line for line in old if line.partition("=")[0] not in settings]
-        lines += (f'{name}="{value}"' for name, value in settings.items())
+    def words(self, service: str, name: str) -> list[str]:
+        """Of a setting, as systemd splits it. Raises ValueError for an open quote."""
+        pairs = (line.partition("=") for line in self._lines(service))
+        value = {key.strip(): text for key, _, text in pairs}.get(name, "")
+        return shlex.split(" ".join(shlex.split(value)))
+
+    def configure(self, service: str, **settings: str | None) -> None:
+        """None takes one away. Any others in its file stay."""
+        (path := self.file_of(service)).parent.mkdir(0o755, exist_ok=True)
+        lines = [it for it in self._lines(service) if it.partition("=")[0].strip() not in settings]
+        lines += (f'{name}="{value}"' for name, value in settings.items() if value is not None)
         write_private(path, "".join(f"{line}\n" for line in lines).encode(), 0o644)
 
-    def _settings(self, service: str) -> Path:
-        return self._root / "etc/default" / service
-
     def start(self, bundle: Bundle, with_feeder: bool) -> None:
-        root, name = f"--root={self._root}", name_of(bundle)
+        root, name = f"--root={self.root}", name_of(bundle)
         _run("systemd-sysusers", root, "--inline", f"u wakemap - wakemap /{_DATA}")
         owned = "".join(f"Z /{folder} - wakemap wakemap\n" for folder in (_BUNDLE, _DATA))
         _run("systemd-tmpfiles", root, "--create", "-", given=owned)
         api = f"https://{name}.craft.localhost" if bundle.host else "http://127.0.0.1"
         words = {"PROGRAM": self._program, "NAME": name, "API": f"{api}:{API_PORT}"}
-        (units := self._root / _UNITS).mkdir(0o755, parents=True, exist_ok=True)
+        (units := self.root / _UNITS).mkdir(0o755, parents=True, exist_ok=True)
         for unit in (resources.files("wakemap.admin") / "units").iterdir():
             write_private(units / unit.name, _filled(unit.read_text(), words).encode(), 0o644)
         wanted = ["wakemap", *["wakemap-feed"] * with_feeder]
