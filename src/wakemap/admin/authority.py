@@ -18,11 +18,11 @@ from urllib.parse import urlsplit
 import msgspec
 
 from wakemap import credentials, labels, naming, places, rivals
-from wakemap.admin import api_keys, catching_up, certificates, operators
+from wakemap.admin import api_keys, catching_up, certificates, operators, stamps
 from wakemap.admin.fleet_file import FILE_FORMAT, FLEET_FILE, KEY_KINDS, Secrets, is_host
 from wakemap.admin.folder import Folder, api_at
 from wakemap.area import Area
-from wakemap.credentials import PEER_PORT, Bundle, write_json, write_private
+from wakemap.credentials import PEER_PORT, Bundle, write_json
 from wakemap.errors import WakemapError
 from wakemap.node import challenges
 from wakemap.node.inputs import Decree
@@ -63,9 +63,10 @@ class Authority(Folder):
         self._held.format = FILE_FORMAT
         # Up to release 0.7.0, `add` took some addresses that were mistyped.
         self._held.hosts = [host if host and is_host(host) else None for host in self._held.hosts]
-        self._stamp = self.folder / "stamp"
-        stamp_ns = self._stamp.stat().st_ctime_ns if self._stamp.exists() else None
-        self._may_be_old = held is None and stamp_ns != self._held.stamp_ns
+        self._as_copied: list[int] = []
+        """The serving members of a copy that has yet to be saved."""
+        if held is None and not stamps.own(self.folder, self._held):
+            self._held.may_be_old, self._as_copied = True, [*self.serving()]
         self.reached: dict[str, int | None] = {}
         """By API, the craft that answered the command."""
         self.silent: frozenset[int] = frozenset()
@@ -208,7 +209,7 @@ class Authority(Folder):
     def note_silent(self, silent: frozenset[int]) -> None:
         self.silent = silent
         if self._hears_most():
-            self._may_be_old = False
+            self._held.may_be_old = False
 
     def _hears_most(self) -> bool:
         return 2 * len(self.silent.intersection(self.crafts())) < len(self.crafts())
@@ -311,7 +312,7 @@ class Authority(Folder):
 
     def add(self, name: str | None, host: str | None, is_station: bool = False) -> int:
         silent = sorted(self.silent.intersection(serving := self.crafts()))
-        if self._may_be_old and silent and len(serving) > FEWEST_CRAFT:  # Or none can be retired.
+        if self._held.may_be_old and silent and len(serving) > FEWEST_CRAFT:  # Or none can retire.
             raise WakemapError(
                 f"{self.folder} may be a restored copy, and half the fleet or more is out of reach"
                 f" ({self._held.names[silent[0]]} for one). They may know of a craft with the next"
@@ -436,8 +437,10 @@ class Authority(Folder):
 
     def save(self) -> None:
         """The change takes effect with the first file. The others follow from it."""
-        if not self._may_be_old:
-            write_private(self._stamp, b"")
-            self._held.stamp_ns = self._stamp.stat().st_ctime_ns
-        write_json(self.folder / FLEET_FILE, self._held)
+        unpacked = [craft for craft in self._as_copied if any(self.data_folder(craft).glob("*"))]
+        if self.clocks_ahead_s or unpacked != self._as_copied:  # Else it may never have run.
+            self._held.copied_data = self._held.copied_data.union(map(self.name, unpacked))
+        with stamps.renewing(self.folder, self._held):
+            write_json(self.folder / FLEET_FILE, self._held)
+        self._as_copied = []
         self._write_derived()

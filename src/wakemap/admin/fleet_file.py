@@ -10,6 +10,7 @@ import msgspec
 from wakemap import credentials, labels
 from wakemap.admin import certificates
 from wakemap.area import Area
+from wakemap.identity import Identity
 from wakemap.labels import Labels
 from wakemap.roster import FIRST_FORMAT, Confirmation, Making, Roster
 
@@ -54,6 +55,11 @@ class Secrets(msgspec.Struct):
     dropped_keys: frozenset[str] = frozenset()
     nonces: dict[str, int] = {}
     stamp_ns: int = 0
+    stamp: Identity = Identity(0, 0, 0, 0)
+    may_be_old: bool = False
+    """It was found to be a copy, and has not heard most of the fleet since."""
+    copied_data: frozenset[str] = frozenset()
+    """The craft whose first data was in it then, and may have been packed from the original."""
     with_mailbox: frozenset[str] = frozenset()
     """The craft whose certificates have all named one."""
     makings: dict[str, Making] = {}

@@ -7,7 +7,7 @@ operators/       each operator's own key
 ca.pem           what programs trust when the API uses TLS. Other authorities may be appended
 browser.pem      what browsers trust
 java.p12         what Java trusts
-stamp            tells this folder from a restored copy, by when it last changed
+stamp*           tells this folder from a restored copy
 bundles/NAME/    goes to the craft, with a sensor.key of its own
 data/NAME/       goes to the craft once, before its first start
 """
@@ -104,6 +104,9 @@ class Folder:
 
     def data_folder(self, craft: int) -> Path:
         return self.folder / "data" / self._held.names[craft]
+
+    def has_copied_data(self, craft: int) -> bool:
+        return self.name(craft) in self._held.copied_data
 
     def roster(self) -> Roster:
         return self._held.roster()

@@ -11,6 +11,7 @@ from wakemap.admin.authority import Authority
 from wakemap.credentials import Bundle, sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.node.storage import database
+from wakemap.node.storage.store import RESTORED
 
 
 def _is_in_use(data: Path) -> bool:
@@ -44,6 +45,8 @@ def pack(authority: Authority, craft: int, archive: Path) -> bool:
         raise WakemapError(f"{archive} exists, and may have a craft's only first data; use that")
     fleet = Bundle.load(authority.bundle_folder(craft)).fleet
     data.mkdir(0o700, parents=True, exist_ok=True)
+    if authority.has_copied_data(craft) and any(data.iterdir()):
+        write_private(data / RESTORED, b"")
     if not (draft := archive.with_name(f"{archive.name}.{fleet}-{craft}.part")).exists():
         with tarfile.open(fileobj=(packed := io.BytesIO()), mode="w") as files:
             for folder in authority.bundle_folder(craft), data:

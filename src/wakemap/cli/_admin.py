@@ -81,6 +81,8 @@ def pack(folder: Path, name: str, archive: Path, apis: tuple[str, ...]) -> None:
         click.echo(
             "Its first data was packed before, so on a new card it starts as after a lost disk."
         )
+    elif authority.has_copied_data(authority.find(name)):
+        click.echo(f"{folder} is a copy, so on a new card it starts as after a restore.")
 
 
 def _hand_over_again(authority: Authority, craft: int, apis: tuple[str, ...]) -> str:
