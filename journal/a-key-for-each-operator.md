@@ -37,3 +37,5 @@ A command used to fail if a craft held more than it was given. It now ignores th
 
 Each naming sends the whole roster to every craft, as `wakemap name` always did. Until the next command, the roster also carries about 180 bytes of signatures, and the names a second time.
 A name is on one disk when its call returns, and is not promised like a batch. Over fifteen parts that have not seen each other can lose a name. The map has no field for naming yet.
+
+Release 0.10.0 replaced these parts by [a value for each name](a-value-for-each-name.md).

@@ -26,3 +26,5 @@ Holes and several parts are refused, since `gate` and `zone` cannot answer for t
 ## A fault that this showed
 
 Of two names that were given apart, craft kept the part with the greater checksum, but the administrator's next command took the one with the lesser bytes. So it changed the name in half of such cases. It now takes them in the craft's order.
+
+Release 0.10.0 replaced the one label by [a value for each place](a-value-for-each-name.md).
