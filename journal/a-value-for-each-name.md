@@ -19,13 +19,13 @@ The labels are one more part of the roster's register. So gossip, the ledger, ba
 | Three disks | The craft asks neighbours whether their disks have its version. After a second, the question goes on through them, for up to three hops | Sending the change to keepers. A file of places would cross the radio twice, and block that keeper's long saves |
 | A late copy of a call | `if_edits`, a compare-and-set on the counts, which the client and the commands send | An id for each call, which every craft would have to remember |
 
-Stations are not counted among the three disks. For a command, the folder is one of them.
+A call asks twice. It first has three disks level with its craft, and changes nothing if that fails. Stations are not counted among the three disks. For a command, the folder is one of them.
 
 ### Places
 
 - **A file** is compared with what the craft holds, and only the places that differ get a new value.
 - **Two programs that read, add and post at one craft** would still undo each other. So the reply has `seen`, which a program that edits the reply sends back without knowing. What has changed since then is spared. A reply that comes back unedited is a restore, and replaces all.
-  The price is that a program which posts two different edits of one old reply keeps both.
+  `seen` holds for five minutes at the craft that gave it, and never hides an operator's own post. So two programs that share a key count as one, unless they add a number of their own, as the page and the Python client do.
 - **The key** is the name without capitals. Two such names are one place, as one file always required.
 - **A join may pass 50 places or 600 points.** Dropping any would lose a confirmed one. A file may then have as many as the fleet has, and no more.
 - **The order** is one more label, which is written only when the order would otherwise be wrong. A position in each place would have made an insertion rewrite all that follow.
@@ -56,8 +56,8 @@ Twelve simulated radios lie in a line, each in range of three on either side, wi
 
 - A long step is passed on unasked, where a whole was offered first. That is why a whole file costs twice as much.
 - The version is a large number among small ones in a listing. Among 300 craft, the first of five blocks takes 510 to 920 bytes, for 340 to 730. A column of its own would save both outliers, but changes the frames.
-- A call took one `fsync`. It now takes 0.3 to 0.9 s on those radios, and 0.45 s among six real craft on direct links. It gets 503 after 3.5 s.
-- **A craft that reaches fewer than two others confirms no name.** Two of the testers' scripts relied on that, and were adapted.
+- A call took one `fsync`. Each of its two questions now takes 0.3 to 0.9 s on those radios, and 0.45 s among six real craft on direct links. It gets 503 after about 3.5 s.
+- **A craft that reaches fewer than two others takes no name.** Two of the testers' scripts relied on that, and were adapted.
 - A hand-over now always sends the roster, which an heir used to skip.
 - After a retirement among 300, twelve drones in turn each saved and answered in 5 to 7 s. In 0.9.0 the tenth took 63 to 68.
 
@@ -65,6 +65,9 @@ Twelve simulated radios lie in a line, each in range of three on either side, wi
 
 - I took the hand-over to carry the roster. The first storm lost a name that three craft had confirmed, while they were cut off and retired together. An heir that knew of the retirement skipped that item.
 - At first each call began its question anew, so a round trip of over 3.5 s could never confirm. A repeat now changes no count, and goes on from the answers so far.
+- A cut-off craft first took a change, and only then failed to confirm it. An independent model that tested this design showed that such failed changes beat a later confirmed one after the heal. It also got a 200 for a change that lost to an older one as the link returned.
+  Asking before the change ended both. A clock in the count would have too, but a late copy at a stale craft would then be the latest, and the version has no room for dates.
+- `seen` first held for ever, and against its own sender. The same model showed that a saved reply, or one that was posted twice, no longer replaced the places.
 - A bundle first held its labels as plain JSON. One flipped bit there would have spread to the whole fleet. They now have zlib's checksum.
 
 ## What is left

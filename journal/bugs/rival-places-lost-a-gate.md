@@ -4,6 +4,6 @@ It was a known limit of 0.9.0, and an independent model that used the map page m
 
 **Cause.** All places were one label.
 
-**Fix.** Each place is [a value of its own](../a-value-for-each-name.md). A reply that is edited and posted back spares what was added since it was read. The page says when a place is not confirmed.
+**Fix.** Each place is [a value of its own](../a-value-for-each-name.md). A reply that is edited and posted back spares what was added since it was read. A craft that reaches too few others refuses the change, and the page says so.
 
 **Test.** `tests/places/test_places.py`, `tests/map/test_past.py`.

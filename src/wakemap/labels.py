@@ -1,7 +1,7 @@
 """What operators name. Each pattern's name and each place is a last-writer-wins register.
 
-A label gives way only to a later one under its own key, whichever craft took either and whatever
-has become of that craft since. See journal/a-value-for-each-name.md.
+A label gives way only to one under its own key that has as many changes or more, whatever has
+become of the craft that took either. See journal/a-value-for-each-name.md.
 """
 
 from collections.abc import Mapping
@@ -26,7 +26,7 @@ Labels = dict[str, Label]
 
 
 def weight(key: str, label: Label) -> int:
-    """The later of two is the heavier. Of two that were made apart, a text outweighs a removal.
+    """One that follows another is heavier. Of two that were made apart, a text outweighs a removal.
 
     The low bits are a hash. So the sum over all labels rises with each join, and names its result.
     """

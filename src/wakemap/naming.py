@@ -14,7 +14,7 @@ from wakemap.roster import Roster
 
 MOST_NAMES = 100
 LONGEST_NAME = 60
-TRIES = 3
+TRIES = 5
 """Of a command, at one craft. On a slow radio, three disks take longer than one call waits."""
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 

@@ -195,13 +195,15 @@ def _degrees(points: Floats, crs: object) -> Floats:
     return (points - 360 * np.round(points / 360)).round(5)
 
 
-def replaced(roster: Roster, given: dict[str, Any], area: Area) -> Roster:
-    """Some GeoJSON replaces the places. If it says which it has `seen`, it spares later changes."""
+def replaced(
+    roster: Roster, given: dict[str, Any], area: Area, seen: dict[str, int] | None = None
+) -> Roster:
+    """Some GeoJSON replaces the places, but for those that its sender has not `seen` so."""
     held = of_roster(roster)
     most_places, most_points = max(MOST_PLACES, len(held)), max(MOST_POINTS, _points(held))
     wanted = {folded(its.name): its for its in _checked(of_geojson(given, most_places), area)}
-    seen, own = given.get("seen"), checksums([*wanted.values()])
-    if isinstance(seen, dict) and seen != own:  # One that is as it was read is being put back.
+    own = checksums([*wanted.values()])
+    if seen is not None and own != given.get("seen"):  # Else a read is being put back, unedited.
         for place, (name, checksum) in zip(held, checksums(held).items(), strict=True):
             if checksum != seen.get(name) and own.get(name) in (None, seen.get(name)):
                 wanted[name] = place

@@ -106,6 +106,7 @@ def test_calls_and_commands_say_when_three_disks_do_not_have_a_change(make_fleet
     fleet.kill(2)
     status, reply = name(None)
     assert status == 503 and "three disks" in reply["error"] and not is_saved_by_command()
+    assert craft.get("/v1/names")[1]["names"] == {A: "Ferry"}
     fleet.start(1)
     fleet.start(2)
     eventually(lambda: name(None)[0] == 200, 60)

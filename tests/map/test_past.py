@@ -234,7 +234,7 @@ def test_a_drawn_zone_is_saved_with_an_own_key_and_drops_no_other_place(page, ma
     assert named() == [BAR, "Bay", "Far"]
 
 
-def test_a_place_that_too_few_disks_have_is_shown_as_not_confirmed(page, make_fleet):
+def test_a_place_that_too_few_disks_have_is_not_shown_as_saved(page, make_fleet):
     fleet = make_fleet(3)
     wakemap("keys", fleet.folder, "--add-operator", "ann")
     visit(page, fleet, "zone=53.8,-4,53.81,-4,53.81,-3.98", member=0)
@@ -243,8 +243,8 @@ def test_a_place_that_too_few_disks_have_is_shown_as_not_confirmed(page, make_fl
     page.get_by_label("Your own key").fill((fleet.folder / "operators/ann.key").read_text())
     fleet.kill(2)
     page.get_by_role("button", name="Save").click()
-    expect(place(page, "Roads")).to_be_visible()
-    expect(page.locator("#naming")).to_contain_text("Not confirmed")
+    expect(page.locator("#naming")).to_contain_text("three disks are not in reach")
+    expect(place(page, "Roads")).to_be_hidden()
 
 
 def test_an_open_page_gets_new_places_and_a_click_on_a_name_opens_it(page, make_fleet, tmp_path):

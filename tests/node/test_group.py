@@ -536,3 +536,12 @@ def test_a_roster_that_waits_in_a_radios_queue_is_not_sent_again(air):
         air.flying.clear()
     pages = -(-len(holder.roster.signed) // 1000)
     assert sum(len(packet) > GREETED_BYTES for _, packet in queue) == pages + 1
+
+
+def test_the_roster_that_comes_with_a_key_has_no_labels(tmp_path):
+    air = Air(tmp_path)
+    air.fleet.name_pattern("aaaa2222", "Ferry")
+    air.retire(4, air.ends[0])
+    air.run(30)
+    rosters = [end.roster.roster for end in air.ends[1:]]
+    assert [(its.retired, its.pattern_names) for its in rosters] == [({4}, {})] * 4

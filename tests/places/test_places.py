@@ -16,6 +16,7 @@ from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
+from wakemap.node.api.place_reads import PlaceReads
 from wakemap.places import Place
 from wakemap.replication import Craft
 from wakemap.roster import Roster
@@ -143,7 +144,7 @@ def holding(*held):
 def posted(roster, given, read=None):
     """`read` is the roster that the caller's GeoJSON came from."""
     seen = {"seen": places.checksums(places.of_roster(read))} if read else {}
-    return places.replaced(roster, places.geojson(given) | seen, Area())
+    return places.replaced(roster, places.geojson(given) | seen, Area(), seen.get("seen"))
 
 
 def test_changes_that_were_made_apart_all_hold():
@@ -189,6 +190,19 @@ def test_geojson_that_was_read_spares_what_others_have_changed_since():
     assert places.of_roster(posted(since, [b, west], read)) == [moved, west, east]
     assert places.of_roster(posted(since, [b, west])) == [b, west]
     assert places.of_roster(posted(since, [a, b], read)) == [a, b]
+
+
+def test_a_read_spares_others_changes_only_while_fresh_and_never_its_own_operators():
+    now_s, seen, first = [0.0], {"a": 1}, {"a": 1, "b": 2}
+    reads = PlaceReads(lambda: now_s[0])
+    assert reads.view("ann", seen) is None
+    reads.on_read(seen)
+    reads.on_post("ann", seen, first)
+    assert [reads.view(name, seen) for name in ("ann", "bo")] == [first, seen]
+    reads.on_read(seen)
+    assert reads.view("ann", seen) == seen
+    now_s[0] = 301
+    assert reads.view("bo", seen) is None and reads.view("ann", own := seen | {" call": 7}) == own
 
 
 def test_the_places_of_format_8_stay_until_each_is_changed_and_a_late_gate_joins_them():

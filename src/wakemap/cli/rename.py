@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import click
 from msgspec import msgpack
@@ -34,12 +33,10 @@ def command(
     if file or pattern is None or (name is None) != remove:
         raise click.UsageError("give ID and either NAME or --remove, or else only --places")
     with target.operator() as operator:
-        held = operator.read("/v1/names")
-        ids = meant(operator.resolve, [*held["names"]], pattern, remove)
+        ids = meant(operator.resolve, [*operator.read("/v1/names")["names"]], pattern, remove)
     for each in ids:
-        body = {"pattern": each, "name": name, "if_edits": held.get("edits")}
-        held = asyncio.run(_put(target, body))
-    click.echo(listed(held["names"]))
+        names = asyncio.run(_put(target, {"pattern": each, "name": name}))
+    click.echo(listed(names))
 
 
 def meant(
@@ -60,17 +57,19 @@ def listed(names: dict[str, str]) -> str:
     return "\n".join(f"{id_}  {text}" for id_, text in names.items()) or "No pattern has a name."
 
 
-async def _put(target: _ask.Target, body: object) -> dict[str, Any]:
-    """At the first craft that answers."""
+async def _put(target: _ask.Target, body: dict[str, str | None]) -> dict[str, str]:
+    """At the first craft that confirms it. It names what it replaces, lest it come late."""
     async with session(target.ca) as http:
-        for api in target.apis:
-            endpoint = Endpoint(http, api, target.key)
+        for endpoint in (Endpoint(http, api, target.key) for api in target.apis):
             for _ in range(naming.TRIES):
-                attempt = await endpoint.call("PUT", "/v1/names", _TIMEOUT_S, msgpack.encode(body))
-                if attempt.status != 503:
+                if (attempt := await endpoint.call("GET", "/v1/names", _TIMEOUT_S)).status != 200:
                     break
-            if attempt.status == 200:
-                return attempt.reply
+                data = msgpack.encode(body | {"if_edits": attempt.reply.get("edits")})
+                attempt = await endpoint.call("PUT", "/v1/names", _TIMEOUT_S, data)
+                if attempt.status == 200:
+                    return dict(attempt.reply["names"])
+                if attempt.status not in (409, 503):
+                    break
             if 400 <= attempt.status < 500:
                 break
     raise ClientError(attempt.error, attempt.status, attempt.reply)

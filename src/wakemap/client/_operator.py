@@ -193,7 +193,8 @@ class AsyncOperator(AsyncPast):
 
     async def set_places(self, geojson: Mapping[str, Any]) -> None:
         """The call names what it replaces, so a copy that comes late undoes no later change."""
-        seen = {"seen": (read := await self.read("/v1/places")).get("seen")}
+        read = await self.read("/v1/places")
+        seen = {"seen": read.get("seen", {}) | {" call": time.time_ns()}}
         for tries_left in reversed(range(_CONFLICTS)):
             try:
                 await self.read("/v1/places", {**seen, **geojson, "if_edits": read.get("edits")})

@@ -37,7 +37,7 @@ Replies = Mapping[int, tuple[str, type | str | None]]
 
 _OF_NAMING: Replies = {
     403: ("It takes an operator's own key, and no key of the whole fleet.", Error),
-    409: ("Nothing changed, since `if_edits` is out of date.", Error),
+    409: ("`if_edits` is out of date, or another change has overtaken this one.", Error),
     503: ("The craft cannot take it now, or three disks are not known to have it. Retry.", Error),
 }
 _PARTICULAR: dict[str, Replies] = {

@@ -21,6 +21,7 @@ from wakemap.credentials import CRAFT_HEADER, Bundle
 from wakemap.errors import WakemapError
 from wakemap.node import challenges, inputs, shapes
 from wakemap.node.api.http import OPERATOR, Handler, bearer, keyed, operator_of, read_body, reply
+from wakemap.node.api.place_reads import PlaceReads
 from wakemap.node.driver import Driver
 from wakemap.node.host import kernel
 from wakemap.node.refusal import Refusal
@@ -30,6 +31,8 @@ from wakemap.roster import PLACES, Roster
 
 _DISK_WAIT_S = 5.0  # The commands have given up by then.
 _OTHERS_WAIT_S = 3.5  # Within their patience, and the client's.
+_SPREADS = "three disks are not known to have the change, which spreads as links allow"
+_Change = Callable[[Roster], Roster]
 
 log = logging.getLogger(__name__)
 
@@ -63,9 +66,21 @@ def _names(roster: Roster) -> Names:
     return Names(roster.pattern_names, _edits(roster))
 
 
-def _places(roster: Roster) -> dict[str, Any]:
-    held = places.of_roster(roster)
-    return places.geojson(held) | {"seen": places.checksums(held), "edits": _edits(roster)}
+def _unless_edited(change: _Change, prefix: str, if_edits: object) -> _Change:
+    """`if_edits` holds for the labels with that `prefix`. So a late copy undoes nothing."""
+
+    def checked(roster: Roster) -> Roster:
+        try:
+            named = change(roster)
+        except WakemapError as error:
+            raise Refusal(422, str(error)) from None
+        if named != roster and isinstance(if_edits, dict):
+            both = (now := _edits(roster)) | if_edits
+            if any(now.get(k) != if_edits.get(k) for k in both if str(k).startswith(prefix)):
+                raise Refusal(409, "that has changed since it was read; read it again")
+        return named
+
+    return checked
 
 
 class Rosters:
@@ -76,6 +91,7 @@ class Rosters:
             own = x509.load_pem_x509_certificate(pem.read_bytes())
             self._certificate = own.public_bytes(Encoding.DER)
         self._bundle, self._driver, self._generations = bundle, driver, generations
+        self._reads = PlaceReads(time.monotonic)
         self._challenges = challenges.Challenges(bundle.authority, bundle.craft, kernel.uptime)
 
     def keyed(self, handler: Handler) -> Handler:
@@ -199,12 +215,13 @@ class Rosters:
         except TimeoutError:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
 
-    async def _on_three_disks(self) -> None:
+    async def _on_three_disks(
+        self, patience_s: float = _OTHERS_WAIT_S, why: str = _SPREADS
+    ) -> None:
         outcome = asyncio.Queue[bool]()
         with self._driver as craft:
-            craft.holders.wait(_OTHERS_WAIT_S, outcome.put_nowait)
+            craft.holders.wait(patience_s, outcome.put_nowait)
         if not await outcome.get():
-            why = "three disks are not known to have the change, which spreads as links allow"
             raise Refusal(503, f"{why}; repeat it in reach of two other craft")
 
     def _ready_roster(self) -> Roster:
@@ -220,52 +237,58 @@ class Rosters:
         """Name a pattern for the whole fleet. The reply waits until three disks have that."""
         asked = await read_body(request, Naming)
         change = partial(naming.named, pattern=asked.pattern, name=asked.name)
-        await self._label(request, asked, change, asked.pattern, asked.if_edits)
+        await self._label(request, asked, _unless_edited(change, asked.pattern, asked.if_edits))
         return reply(request, _names(self._held.roster))
 
     async def places(self, request: web.Request) -> web.Response:
         """The fleet's gates and zones, as GeoJSON. Leave `seen` in it when you post it back."""
-        return reply(request, _places(self._ready_roster()))
+        return self._places(request, self._ready_roster())
+
+    def _places(self, request: web.Request, roster: Roster) -> web.Response:
+        self._reads.on_read(seen := places.checksums(held := places.of_roster(roster)))
+        return reply(request, places.geojson(held) | {"seen": seen, "edits": _edits(roster)})
 
     async def set_places(self, request: web.Request) -> web.Response:
         """Replace the places by some GeoJSON's. The reply waits until three disks have that.
 
         With the `edits` of a read as `if_edits`, it gets 409 if any place has changed since.
         """
-        asked = await read_body(request, dict[str, Any])
-        change = partial(places.replaced, given=asked, area=self._bundle.area)
-        await self._label(request, asked, change, PLACES, asked.get("if_edits"))
-        return reply(request, _places(self._held.roster))
+        asked, operator = await read_body(request, dict[str, Any]), self._operator(request)
+        seen = asked["seen"] if isinstance(asked.get("seen"), dict) else None
+        view = None if seen is None else self._reads.view(operator, seen)
+        change = partial(places.replaced, given=asked, area=self._bundle.area, seen=view)
+        await self._label(request, asked, _unless_edited(change, PLACES, asked.get("if_edits")))
+        if seen is not None:
+            self._reads.on_post(operator, seen, places.checksums(places.of_geojson(asked)))
+        return self._places(request, self._held.roster)
 
-    async def _label(
-        self,
-        request: web.Request,
-        asked: object,
-        change: Callable[[Roster], Roster],
-        prefix: str,
-        if_edits: object,
-    ) -> None:
-        """`if_edits` holds for the labels with that `prefix`. So a late copy undoes nothing."""
-        held = self._held  # Nothing is awaited from here to the change, so the key holds for it.
-        if not (operator := operator_of(request, held.roster)):
+    def _operator(self, request: web.Request) -> str:
+        if not (operator := operator_of(request, self._held.roster)):
             why = "naming takes an operator's own key, from `wakemap keys DIR --add-operator NAME`"
             raise Refusal(403, why)
-        is_old = self._ready_roster().format < labels.FORMAT
+        return operator
+
+    async def _label(self, request: web.Request, asked: object, change: _Change) -> None:
+        """It is first level with three disks. A change that failed would else wait at this craft,
+        and might beat one that is confirmed later."""
+        self._operator(request)
+        roster, began = self._ready_roster(), time.monotonic()
+        if roster.format >= labels.FORMAT and change(roster) != roster:
+            await self._on_three_disks(why="nothing is changed, as three disks are not in reach")
+        held, operator = self._held, self._operator(request)  # Nothing is awaited until the change.
+        named, is_old = change(self._ready_roster()), held.roster.format < labels.FORMAT
         if is_old and rivals.unsigned_namings(held.n) >= rivals.MOST_NAMINGS:
             raise Refusal(503, "names have changed too often; first have `wakemap keys DIR` run")
-        try:
-            named = change(held.roster)
-        except WakemapError as error:
-            raise Refusal(422, str(error)) from None
-        if named != held.roster and isinstance(if_edits, dict):
-            both = (now := _edits(held.roster)) | if_edits
-            if any(now.get(k) != if_edits.get(k) for k in both if str(k).startswith(prefix)):
-                raise Refusal(409, "that has changed since it was read; read it again")
         with self._driver as craft:
             parts = [self._bundle.sign_names(named)] if is_old else rivals.parts(held.signed)
             craft.offer_roster(rivals.packed(parts, named.values or {}))
         log.info("%s names %.200r", operator, asked)
-        await (self._durable() if is_old else self._on_three_disks())
+        if is_old:
+            return await self._durable()
+        await self._on_three_disks(max(began + _OTHERS_WAIT_S - time.monotonic(), 1.0))
+        before, now = _edits(held.roster), _edits(self._held.roster)
+        if any(before.get(key) != count < now[key] for key, count in _edits(named).items()):
+            raise Refusal(409, "another change has overtaken this one; read it again")
 
     async def ca(self, request: web.Request) -> web.Response:
         """The authority's certificate that names the retired craft; empty if none is."""

@@ -92,6 +92,7 @@ export class Places {
     this.#unconfirmed.delete(where);
     try {
       const all = await this.#session.ask("v1/places");
+      all.seen = { ...all.seen, " call": Math.floor(Math.random() * 2 ** 50) }; // Another page may have the same key.
       all.features = [...all.features.filter(({ properties }) => properties.name !== gone?.name), ...added];
       this.#show(await this.#session.ask("v1/places", all, encodeURI(key.value.trim())));
       if (!gone) this.#pick(this.#places[all.features.length - 1] ?? this.#places.at(-1));
@@ -99,7 +100,7 @@ export class Places {
     } catch ({ status, message }) {
       const isOfKey = status === 401 || status === 403;
       key.hidden &&= !isOfKey;
-      if (message.includes("three disks")) this.#unconfirmed.add(where);
+      if (message.includes("spreads as links allow")) this.#unconfirmed.add(where);
       const cause = this.#unconfirmed.has(where) ? UNCONFIRMED : message.replace(/^feature \d+: /i, "");
       why.value = isOfKey ? "That takes an operator's own key, from “wakemap keys DIR --add-operator NAME”." : cause;
     }
