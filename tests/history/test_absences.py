@@ -10,6 +10,7 @@ from history.lanes import GRID, MONDAY
 from wakemap.history import summaries
 from wakemap.history.accounts import Account
 from wakemap.node.past.absences import Absences
+from wakemap.replication import HandedOver
 
 DAY_S = 86_400
 
@@ -22,6 +23,7 @@ class Fleet:
     def __init__(self, folder):
         self.now, self.off, self.accounts, self.readings = GRID.start(MONDAY) + 3600, set(), {}, {}
         self.others, self.roster = frozenset(range(6)), SimpleNamespace(names=range(7))
+        self.roster.handing_over, self.roster.stations, self.cards = frozenset(), {6}, {}
         self._folder, self._counted_at = folder, {}
         self.boot()
 
@@ -81,6 +83,18 @@ def test_craft_that_could_go_on_with_a_file_are_awaited_from_its_day(fleet):
     fleet.open_days()
     assert fleet.open_days(60, off=[0, 1]) == {0: 0, 1: 0}
     assert fleet.open_days(60, off=[0, 1, 2]) == {0: -900, 1: -800, 2: -800}
+
+
+def test_retired_craft_are_awaited_only_while_they_may_hold_a_save(fleet):
+    fleet.save(0, MONDAY)
+    fleet.open_days()
+    fleet.others, fleet.roster.handing_over = fleet.others - {0, 1, 2}, frozenset({0, 1, 2})
+    assert fleet.open_days(9 * DAY_S) == {0: 0, 1: 0, 2: 0}
+    notes = [HandedOver(frozenset({1, 2}))]
+    fleet.cards[3] = SimpleNamespace(presence=SimpleNamespace(notes=notes))
+    fleet.save(3, MONDAY + 9)
+    assert fleet.open_days() == {}
+    assert fleet.open_days(off=[4, 5]) == {0: 9, 4: 9, 5: 9}
 
 
 def test_a_row_of_next_year_does_not_count_as_news(fleet):

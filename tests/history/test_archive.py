@@ -100,6 +100,13 @@ def test_a_member_gives_just_the_tallies_that_are_asked_for_a_page_at_a_time(tmp
     assert pages == [[3, 4], [5, 6], [7, 30], [4]]
 
 
+def test_a_page_does_not_end_between_tallies_that_end_together(tmp_path):
+    keeping, fork = station(tmp_path), [tally(1, 9, size=3000), tally(4, 9, size=3000)]
+    admitted(keeping.archive, *fork)
+    request = TallyRequest(3, b"", Cursor(), wanted=[Span((STREAM, 1), (STREAM, 9))])
+    assert {*asyncio.run(keeping.answer(request, 2000)).tallies} == {*fork}
+
+
 def test_a_member_without_room_says_so(tmp_path, caplog):
     keeping = station(tmp_path, least_free_bytes=1 << 60)
     asyncio.run(keeping.check_room())

@@ -5,7 +5,7 @@
    of reach to save a batch, it is the day that the craft's own rows had reached. For a craft that
    was idle, the fleet's newest rows stand in.
 
-A craft that is retired saves nothing more, and is not waited for.
+A craft that is retired is waited for only by the second rule, and only until it has handed over.
 """
 
 import time
@@ -21,7 +21,7 @@ from wakemap.damage import Damaged, unchecked
 from wakemap.history import Grid, summaries
 from wakemap.history.accounts import Account
 from wakemap.node.storage.database import checked
-from wakemap.replication import QUORUM, Face
+from wakemap.replication import QUORUM, Face, HandedOver
 
 _NAME = "history.heard"
 _IDLE_S = 3600.0
@@ -97,7 +97,11 @@ class Absences:
     def first_days(self, accounts: Mapping[int, Account]) -> dict[int, int]:
         """By craft that is out of reach."""
         today, found = self._grid.day(time.time()), dict[int, _Heard]()
-        for member in self._craft.others.difference(self._in_reach()):
+        craft, roster = self._craft, self._craft.roster
+        notes = (note for card in craft.cards.values() for note in card.presence.notes)
+        handed = (note.crafts for note in notes if isinstance(note, HandedOver))
+        leaving = roster.handing_over.difference(roster.stations, *handed)
+        for member in craft.others.difference(self._in_reach()) | leaving:
             newest, at = self._newest(member, accounts)
             heard = self._heard.get(member, _Heard(today, 0))
             own = (
@@ -105,7 +109,10 @@ class Absences:
             )  # A summary may come by way of others.
             found[member] = _Heard(max(heard.by_clock, own), max(heard.by_rows, own))
         if len(found) <= QUORUM:
-            return {member: its.by_clock for member, its in found.items()}
-        # Nothing dates a craft that was never heard. But it has saved only with two others.
+            return {member: its.by_clock for member, its in found.items() if member not in leaving}
+        # One that has sunk, or was never heard, has saved only while two others were unheard.
         with_others = sorted(its.by_rows for its in found.values())[QUORUM]
-        return {member: its.by_rows or with_others for member, its in found.items()}
+        return {
+            member: max(day, with_others) if member in leaving or not day else day
+            for member, (_, day) in found.items()
+        }

@@ -59,7 +59,7 @@ class _Source:
     failures: int = 0
     """In a row."""
     is_short_of_room: bool = False
-    showing: tuple[int, asyncio.Task[list[Label]]] | None = None
+    showing: tuple[int, asyncio.Task[list[Label] | None]] | None = None
     """Its labels, asked for when its summary here had so many positions."""
 
     def due(self, spans: Iterable[Span]) -> list[Span]:
@@ -128,21 +128,21 @@ class Gathering:
         return self._of_anyone + (accounts[member].rough if member in accounts else [])
 
     def fetch_what_is_due(self) -> None:
-        """About once a second. A station that is retired may still have what no other has."""
+        """About once a second."""
         craft, now, roster = self._craft, time.monotonic(), self._craft.roster
         if self._opening != self._stock.opening:  # What it has been given may be gone.
             self._opening = self._stock.opening
             for source in self._sources.values():
                 source.asked_at, source.pauses = -inf, {}
         heard = craft.everyone.difference(craft.silent())
-        linked = {its for its in heard | roster.stations & roster.handing_over if self._url(its)}
-        sound = {its for its in linked & heard if self._sources[its].failures < _TRIES}
+        linked = {its for its in heard if self._url(its)}
+        sound = {its for its in linked if self._sources[its].failures < _TRIES}
         self._of_stations = self._of_anyone = self._overdue(sound) if linked else []
         for station in sound & roster.stations:
             self._of_anyone = self._sources[station].passed_over(self._of_anyone)
         for member in craft.everyone - heard:  # It may come back with another disk.
             self._sources[member].pauses.clear()
-        for member in linked - {craft.me}:
+        for member in linked:
             source, reading = self._sources[member], craft.readings.get(member)
             if source.fetching and not source.fetching.done():
                 continue
@@ -155,6 +155,10 @@ class Gathering:
             if now >= source.asked_at + pause_s:
                 source.asked_at, source.positions = now, positions(reading)
                 source.fetching = asyncio.create_task(self._fetch(member, source))
+
+    def reaches(self, member: int) -> bool:
+        """On a direct link, when it was last asked."""
+        return not self._sources[member].trouble and bool(self._url(member))
 
     def _url(self, member: int) -> URL | None:
         """None unless both have a direct link. A radio has no room for HTTP."""
@@ -202,7 +206,7 @@ class Gathering:
                 await self._take(source, reply, opening)
                 rest, has_more = reply.rest or rest, reply.has_more
         except (ValueError, OSError) as error:
-            if not source.trouble and member in self._craft.everyone:
+            if not source.trouble:
                 name = self._craft.roster.name(member)
                 log.warning("cannot fetch the days of %s: %s", name, error)
             source.trouble, source.failures = str(error), source.failures + 1
@@ -221,7 +225,7 @@ class Gathering:
         Days that have ended come before those that go on."""
         craft, now = self._craft, time.monotonic()
         heard = craft.everyone.difference(craft.silent())
-        far = {its for its in heard if self._sources[its].trouble or not self._url(its)}
+        far = {its for its in heard if not self.reaches(its)}
         due, going_on = dict[int, list[Span]](), dict[int, list[Span]]()
         for member in sorted(far):
             source, own = self._sources[member], self._stock.accounts.get(member)
@@ -277,15 +281,23 @@ class Gathering:
         asked = []
         for member in self._craft.everyone.intersection(crafts):
             source, now = self._sources[member], positions(self._craft.readings[member])
-            if not source.trouble and self._url(member):
+            if self.reaches(member):
                 if not source.showing or (source.showing[0] != now and source.showing[1].done()):
-                    source.showing = now, asyncio.create_task(self._labels(member))
+                    source.showing = (
+                        now,
+                        asyncio.create_task(self.labels_of(member, self._spans(member))),
+                    )
                 asked.append(source.showing[1])
         done = (await asyncio.wait(asked, timeout=_LABELS_WAIT_S))[0] if asked else ()
-        return [label for task in done for label in task.result()]
+        return [label for task in done for label in task.result() or ()]
 
-    async def _labels(self, member: int) -> list[Label]:
+    async def labels_of(self, member: int, rest: list[Span]) -> list[Label] | None:
+        """Of its tallies in these spans. None if it does not answer."""
+        found = list[Label]()
         try:
-            return (await self._call(member, self._spans(member), only_labels=True)).labels
+            while rest:
+                reply = await self._call(member, rest, only_labels=True)
+                found, rest = found + reply.labels, reply.rest
         except ValueError:
-            return []
+            return None
+        return found

@@ -108,11 +108,13 @@ def _after(position: Position) -> Position:
 
 
 def _first(tallies: Iterable[bytes], span: Span, most_bytes: int) -> list[bytes]:
-    """Of those with a position in the span, until they pass so many bytes."""
-    found = []
+    """Of those with a position in the span, until they pass so many bytes. The next page begins
+    after a position, so this one has all that end there."""
+    found, last = [], span.first
     for data in tallies:
-        if tally.decode(data).label.reaches(span):
-            found.append(data)
-            if (most_bytes := most_bytes - len(data)) <= 0:
+        if (label := tally.decode(data).label).reaches(span):
+            if most_bytes <= 0 and last < min(label.last, span.last):
                 break
+            found.append(data)
+            most_bytes, last = most_bytes - len(data), label.last
     return found

@@ -19,6 +19,7 @@ from wakemap.history.places import Place
 from wakemap.node.past.absences import Absences
 from wakemap.node.past.gathering import Gathering
 from wakemap.node.past.keeping import Keeping
+from wakemap.node.past.leftovers import FIRST_DATED_FORMAT, Leftovers
 from wakemap.node.past.stock import Stock
 from wakemap.node.refusal import Refusal
 from wakemap.replication import Face
@@ -27,7 +28,6 @@ _TICK_S, _TABLES_EVERY_S = 1.0, 10.0
 _CHECK_EVERY_S, _REFETCH_TICKS = 86_400.0, 30
 _TURN_S = 0.02
 """For so long, a question has the archive's thread before the next one does."""
-_FIRST_DATED_FORMAT = 9
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +63,8 @@ class Station:
         return self._past.days
 
     async def run(self) -> None:
-        await asyncio.gather(self._keep_current(), self._keep_checking())
+        leftovers = Leftovers(self._craft, self._keeping, self._stock, self._gathering)
+        await asyncio.gather(self._keep_current(), self._keep_checking(), leftovers.run())
 
     async def _keep_checking(self) -> None:
         while True:
@@ -124,7 +125,7 @@ class Station:
         readings, unheard = dict(craft.readings), self._absences.first_days(stock.accounts)
         own = {k: stock.accounts.get(k) or Account(roster.generation(k)) for k in readings}
         dated = {key: stock.lacks(key).dated for key in own if stock.is_behind(key)}
-        is_undated = asks_craft and roster.format < _FIRST_DATED_FORMAT
+        is_undated = asks_craft and roster.format < FIRST_DATED_FORMAT
         labels = await self._gathering.labels(dated) if is_undated else []
 
         def lacking() -> Lacking:
