@@ -553,6 +553,19 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A forecast's paths depended on which other times were asked](paths-depend-on-other-times.md)
 - [With nine sensors, 28 of 40 margins held](sensors-narrow-the-margins.md)
 
+## Stations and their events
+
+- [A day that craft saved beyond a broken link was called whole](a-day-beyond-a-broken-link-was-whole.md)
+- [A day whose rows were all missing had the margin [0, 0]](a-missing-day-had-a-margin-of-nothing.md)
+- [A station never fetched some days again](a-cursor-outlived-its-archive.md)
+- [`missing` listed every day, and a year of it froze a station](missing-listed-every-day.md)
+- [A station served a damaged table, and one bad block took all its days](a-damaged-table-was-served.md)
+- [Garbled times filled every station's disk, and empty years held up its answers](garbled-times-filled-every-station.md)
+- [After the upgrade, some days stayed on the station's disk alone](days-stayed-on-the-station-alone.md)
+- [One batch of next year became the default report](a-row-of-next-year-was-the-last-week.md)
+- [A follower skipped events, and a wrong clock kept alerts on](events-skipped-between-stations.md)
+- [A radar that was off closed a lane, and a recharge raised `silent`](a-sensor-that-was-off-raised-events.md)
+
 ## The Python client
 
 - [A client saved rows without a track as the vessel "nan"](a-missing-name-became-a-vessel.md)
