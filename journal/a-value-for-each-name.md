@@ -26,15 +26,16 @@ A call asks twice. It first has three disks level with its craft, and changes no
 - **A file** is compared with what the craft holds, and only the places that differ get a new value.
 - **Two programs that read, add and post at one craft** would still undo each other. So the reply has `seen`, which a program that edits the reply sends back without knowing. What has changed since then is spared. A reply that comes back unedited is a restore, and replaces all.
   `seen` holds for five minutes at the craft that gave it, and never hides an operator's own post. So two programs that share a key count as one, unless they add a number of their own, as the page and the Python client do.
-- **The key** is the name without capitals. Two such names are one place, as one file always required.
+- **The key** is a hash of the name without capitals. Two such names are one place, as one file always required.
 - **A join may pass 50 places or 600 points.** Dropping any would lose a confirmed one. A file may then have as many as the fleet has, and no more.
 - **The order** is one more label, which is written only when the order would otherwise be wrong. A position in each place would have made an insertion rewrite all that follow.
-- **A removed label** keeps its key and its count for good.
+- **A removed label** keeps its key and its count for good, in about 11 bytes. Every command sends all labels, so a fleet takes at most 20,000.
+  With whole names as keys and no bound, a tester's 8,750 removed places made `keys --revoke` fail with 413.
 
 ### The upgrade
 
 A craft of 0.9.0 computes the roster's version from its content. One that ranked it otherwise would be sent it for ever, and on a radio would never catch up. So until the roster names format 9, this release joins, ranks and confirms as 0.9.0 does, faults included, but for the folder's.
-That code stays in `rivals.py` until format 10, so the source has grown by about 650 lines, where it was to shrink.
+That code stays in `rivals.py` until format 10, so the source has grown by about 750 lines, where it was to shrink.
 
 From format 9, an old label with the count n becomes a value with 2n + 1. `wakemap upgrade` gives 2n + 2, so what the fleet showed beats a rival that had lost, and yields to a change from a craft that had not yet heard.
 The old label of all places stays as it is, under the places that have changed since. Splitting it would have let an old disk bring back a place that a later file had removed.
@@ -56,10 +57,12 @@ Twelve simulated radios lie in a line, each in range of three on either side, wi
 
 - A long step is passed on unasked, where a whole was offered first. That is why a whole file costs twice as much.
 - The version is a large number among small ones in a listing. Among 300 craft, the first of five blocks takes 510 to 920 bytes, for 340 to 730. A column of its own would save both outliers, but changes the frames.
-- A call took one `fsync`. Each of its two questions now takes 0.3 to 0.9 s on those radios, and 0.45 s among six real craft on direct links. It gets 503 after about 3.5 s.
+- A call took one `fsync`. Each of its two questions now takes 0.3 to 0.9 s on those radios. A whole call takes 0.74 s among six real craft on direct links, on a busy machine. It gets 503 after about 3.5 s.
 - **A craft that reaches fewer than two others takes no name.** Two of the testers' scripts relied on that, and were adapted.
 - A hand-over now always sends the roster, which an heir used to skip.
 - After a retirement among 300, twelve drones in turn each saved and answered in 5 to 7 s. In 0.9.0 the tenth took 63 to 68.
+
+Of 300 fresh storms, which confirmed 3,606 names, none lost one or left two craft apart. Two failed other checks, of a tally and of the time to save.
 
 ## Wrong guesses
 

@@ -16,6 +16,8 @@ MOST_NAMES = 100
 LONGEST_NAME = 60
 TRIES = 5
 """Of a command, at one craft. On a slow radio, three disks take longer than one call waits."""
+_MOST_LABELS = 20_000
+"""With the removed ones. They take a quarter of the largest call, so no command is held up."""
 _PATTERN_ID = re.compile(r"[a-z2-7]{8}")
 
 
@@ -46,6 +48,8 @@ def labelled(roster: Roster, texts: Mapping[str, str | None]) -> Roster:
         held, unused = roster.values or {}, Label(0, None)
         changed = (key for key in texts if key not in held or held[key].text != texts[key])
         new = {key: Label(held.get(key, unused).changes + 1, texts[key]) for key in changed}
+        if len({*held, *new}) > _MOST_LABELS and any(new[k].text for k in new.keys() - held):
+            raise WakemapError(f"a fleet can use {_MOST_LABELS:,} names in all; reuse an old one")
         return replace(roster, values=labels.join(held, new) or UNSET)
     old, namings = roster.all_labels, roster.namings or {}
     namings = namings | {key: namings.get(key, 0) + 1 for key in texts}

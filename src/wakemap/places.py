@@ -1,6 +1,6 @@
 """The fleet's named gates and zones: from GeoJSON, to GeoJSON, and as the roster holds them.
 
-Each is a label of its own, under its name without capitals, and one more label has their order.
+Each is a label of its own, under a hash of its name without capitals. One more has their order.
 Format 8 has one label for all. That stays, for the places that have not changed since.
 """
 
@@ -11,6 +11,7 @@ import unicodedata
 import zlib
 from collections.abc import Iterable
 from contextlib import suppress
+from hashlib import blake2b
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, NotRequired, TypedDict
 
@@ -63,15 +64,20 @@ def folded(name: str) -> str:
     return unicodedata.normalize("NFC", " ".join(name.split())).casefold()
 
 
+def _key(name: str) -> str:
+    """It outlasts its place, so it is short."""
+    return _EACH + blake2b(folded(name).encode(), digest_size=8).hexdigest()
+
+
 def of_roster(roster: Roster) -> list[Place]:
-    texts = roster.all_labels
-    found: dict[str, Place | None] = {folded(its.name): its for its in _read(texts.get(PLACES))}
-    for key, (_, text) in (roster.values or {}).items():
-        if (name := key.removeprefix(_EACH)) != key:
-            given = _read(text and f"[{text}]")
-            found[name] = next((place for place in given if folded(place.name) == name), None)
+    texts, values = roster.all_labels, roster.values or {}
+    old = {
+        folded(its.name): its for its in _read(texts.get(PLACES)) if _key(its.name) not in values
+    }
+    own = ((k, its) for k in texts if k.startswith(_EACH) for its in _read(f"[{texts[k]}]"))
+    found = old | dict(sorted((folded(its.name), its) for k, its in own if _key(its.name) == k))
     in_order = dict.fromkeys([*texts.get(_ORDER, "").split("\n"), *found])
-    return [place for name in in_order if (place := found.get(name))]
+    return [found[name] for name in in_order if name in found]
 
 
 def _read(text: str | None) -> list[Place]:
@@ -88,7 +94,7 @@ def in_roster(roster: Roster, places: list[Place]) -> Roster:
         return naming.labelled(roster, {PLACES: _text(places)})
     old, new = ({folded(its.name): its for its in each} for each in (of_roster(roster), places))
     changed = (name for name in old | new if old.get(name) != new.get(name))
-    roster = naming.labelled(roster, {_EACH + name: _text(new.get(name)) for name in changed})
+    roster = naming.labelled(roster, {_key(name): _text(new.get(name)) for name in changed})
     is_in_order = of_roster(roster) == places
     return roster if is_in_order else naming.labelled(roster, {_ORDER: "\n".join(new)})
 

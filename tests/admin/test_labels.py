@@ -135,8 +135,10 @@ def test_a_late_copy_undoes_nothing_and_a_sessions_places_never_go_back(make_fle
     with Operator(apis[0], key, patience_s=60) as ann:
         ann.set_places(gates("second"))
     assert call(apis[0], "POST", "/v1/places", key, posted[0])[0] == 409
+    with Operator([apis[3], apis[0]], key, patience_s=60) as ann:
+        ann.set_places(gates("third"))  # At first through the craft that has not seen the second.
     with Operator([apis[0], apis[3]], key, patience_s=2) as ann:
-        assert [place.name for place in ann.places()] == ["second"]
+        assert [place.name for place in ann.places()] == ["third"]
         fleet.kill(0)
         with pytest.raises(Unavailable):
             ann.places()

@@ -16,6 +16,7 @@ from wakemap.client import Operator
 from wakemap.errors import WakemapError
 from wakemap.lab.dst import toy
 from wakemap.lab.dst.fleet import Fleet
+from wakemap.labels import Label
 from wakemap.node.api.place_reads import PlaceReads
 from wakemap.places import Place
 from wakemap.replication import Craft
@@ -157,9 +158,18 @@ def test_changes_that_were_made_apart_all_hold():
 
 @pytest.mark.parametrize("text", ["{", '["bay","zone",[],[]]', '["Other","gate",[1,2],[3,4]]'])
 def test_a_garbled_place_hides_no_other_and_can_be_drawn_again(text):
-    roster = naming.labelled(holding(GATE), {"places/bay": text})
+    roster = naming.labelled(holding(GATE), dict.fromkeys(holding(ZONE).values, text))
     assert places.of_roster(roster) == [GATE]
     assert places.of_roster(posted(roster, [GATE, ZONE])) == [GATE, ZONE]
+
+
+def test_removed_places_never_fill_a_call_of_the_administrators():
+    keys = [places._key(f"{'x' * 50} {k}") for k in range(19_999)]
+    full = posted(Roster(1, (), format=9, values=dict.fromkeys(keys, Label(2, None))), [GATE])
+    assert len(rivals.packed([], full.values)) < 300_000
+    assert places.of_roster(posted(posted(full, []), [GATE])) == [GATE]
+    with pytest.raises(WakemapError, match="20,000 names"):
+        posted(full, [ZONE])
 
 
 def test_places_keep_their_files_order():

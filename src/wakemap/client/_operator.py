@@ -193,16 +193,17 @@ class AsyncOperator(AsyncPast):
 
     async def set_places(self, geojson: Mapping[str, Any]) -> None:
         """The call names what it replaces, so a copy that comes late undoes no later change."""
-        read = await self.read("/v1/places")
-        seen = {"seen": read.get("seen", {}) | {" call": time.time_ns()}}
+        first: dict[str, Reply] = {}  # By craft, since an earlier one may have been behind.
         for tries_left in reversed(range(_CONFLICTS)):
+            read = await self.read("/v1/places")
+            seen = first.setdefault(self.api, read).get("seen", {}) | {" call": time.time_ns()}
+            body = {"seen": seen, **geojson, "if_edits": read.get("edits")}
             try:
-                await self.read("/v1/places", {**seen, **geojson, "if_edits": read.get("edits")})
+                await self.read("/v1/places", body)
                 return
             except ClientError as error:
                 if error.status != 409 or not tries_left:
                     raise
-            read = await self.read("/v1/places")
 
     async def patterns(self, period: Period = "present", *, at: Time = None) -> shapes.Patterns:
         return cast(shapes.Patterns, await self.read(with_period("/v1/patterns", period, at)))
