@@ -6,6 +6,6 @@
 
 **Cause.** An empty sentence counted as a lost report. One vessel could show daylight saving, even if it left the way that it came. Where no vessel sails on for two legs, the few legs with equal speeds at both ends were the only witnesses.
 
-**Fix.** An empty sentence is no report. A lone leap counts only if the velocity goes on through it, and where the times state UTC it takes two vessels. Single legs prove nothing if four fifths of twenty or more are right. We first excused a leg up to its vessel's top speed, but two of those ferries never report theirs.
+**Fix.** An empty sentence is no report. A lone leap counts only if the velocity goes on through it, and where the times state UTC it takes two vessels. A tester of this fix showed that local times marked Z then passed in silence, so one such leap still gets a note. Single legs prove nothing if four fifths of twenty or more are right. We first excused a leg up to its vessel's top speed, but two of those ferries never report theirs.
 
 **Test.** `readers/test_partial_faults.py`.

@@ -229,7 +229,8 @@ def test_one_ferrys_hour_at_a_pier_is_no_daylight_saving(tmp_path, turn):
         frame.loc[late, ["cog", "sog"]] = 270, frame.sog.iloc[0] / 3
         frame.loc[late, "lon"] = (frame.lon[late] + 2 * frame.lon[~late].iloc[-1]) / 3
         frame["time"] = pd.to_datetime(frame.time, unit="s")
-    assert len(as_file(tmp_path, frame).reports) == len(frame)
+    assert len((reading := as_file(tmp_path, frame)).reports) == len(frame)
+    assert turn or "summer" in reading.skipped.notes
 
 
 def test_ferries_that_are_unheard_at_their_top_speed_are_not_refused(tmp_path):

@@ -214,7 +214,8 @@ class Motion:
             if is_shown and 2 * leaps > self._hours[hour]:
                 when = np.datetime64(int(hour), "h").astype("datetime64[m]")
                 raise SourceError(f"at {when} the {_SUMMER} Write each time with its offset")
-        if 2 * self._leaps.total() > self._hours.total() and not self._is_utc:
+        is_likely = self._seamless.total() or not self._is_utc
+        if is_likely and 2 * self._leaps.total() > self._hours.total():
             cure = "Its times are taken for UTC: write each with its offset."
             skipped.notes["summer"] = f"The {_SUMMER} {cure}"
 
