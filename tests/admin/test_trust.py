@@ -402,3 +402,21 @@ def test_a_client_that_knows_only_a_stolen_craft_needs_the_new_ca_pem_to_refuse_
             return (await Endpoint(http, api, "key").call("GET", "/v1/status", 30)).status == 200
 
     assert [asyncio.run(is_trusted(ca)) for ca in (old_ca, fleet.ca)] == [True, False]
+
+
+def test_a_session_trusts_an_authority_that_its_file_has_gained(tmp_path):
+    old, new = (Authority.create(tmp_path / name, 3, Area(), ["127.0.0.1"] * 3) for name in "ab")
+
+    async def statuses():
+        await (runner := web.AppRunner(web.Application())).setup()
+        pem = serving(new.bundle_folder(0) / "api.pem")
+        await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=pem).start()
+        async with session(old.ca) as http:
+            craft = Endpoint(http, f"https://127.0.0.1:{runner.addresses[0][1]}", "key")
+            found = [(await craft.call("GET", "/", 30)).status]
+            shutil.copy(new.ca, old.ca)
+            found += [(await craft.call("GET", "/", 30)).status for _ in range(2)]
+        await runner.cleanup()
+        return found
+
+    assert asyncio.run(statuses())[::2] == [0, 404]

@@ -214,3 +214,11 @@ def test_such_questions_pass_events_that_come_meanwhile_and_leave_no_map_held(ma
         for _ in range(4):
             operator.match(rows(1001))
     assert statuses == [200] * 8
+
+
+def test_a_sensor_cuts_its_batches_to_what_its_craft_takes():
+    rows = {name: np.arange(400.0) % 50 for name in ("x", "y", "vx", "vy")} | {"t": range(400)}
+    with serving(ScriptedCraft()) as craft, Sensor(craft.api, "key") as sensor:
+        craft.max_rows = 60
+        assert sensor.send(rows).measurements == 400
+    assert craft.rows() == list(range(400))

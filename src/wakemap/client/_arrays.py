@@ -111,11 +111,11 @@ class Table:
     def __len__(self) -> int:
         return len(self.columns["t"])
 
-    def rows_by_batch(self) -> list[NDArray[np.intp]]:
+    def rows_by_batch(self, most: int = MAX_ROWS) -> list[NDArray[np.intp]]:
         """In order of time, since the model follows vessels forwards. A watch is a batch too."""
         order = np.argsort(self.columns["t"], kind="stable")
-        starts = range(0, max(len(self), self.watch is not None), MAX_ROWS)
-        return [order[start : start + MAX_ROWS] for start in starts]
+        starts = range(0, max(len(self), self.watch is not None), most)
+        return [order[start : start + most] for start in starts]
 
     def batch(self, rows: NDArray[np.intp]) -> Body:
         """Each repeats the watch, which counts once."""

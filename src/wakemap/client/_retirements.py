@@ -87,10 +87,16 @@ class _Fleet:
 
 class Retirements:
     def __init__(self, trusted: Iterable[x509.Certificate]) -> None:
-        self._fleets = {_key_id(its): _Fleet(its) for its in trusted if is_a_fleet(its.subject)}
-        self._is_given = bool(self._fleets)
+        self._fleets: dict[bytes, _Fleet] = {}
+        self._is_given = False
+        self.trust(trusted)
         self._issuers: dict[object, bytes | None] = {}
         """By a craft's address, the authority that it claims."""
+
+    def trust(self, authorities: Iterable[x509.Certificate]) -> None:
+        for its in (its for its in authorities if is_a_fleet(its.subject)):
+            self._fleets.setdefault(_key_id(its), _Fleet(its))
+            self._is_given = True
 
     @property
     def known(self) -> object:

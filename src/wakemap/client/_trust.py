@@ -54,8 +54,11 @@ class Retired(aiohttp.ClientConnectionError):
 
 
 def context(authorities: Iterable[x509.Certificate]) -> ssl.SSLContext:
-    anchors = (_at_any_host(each).public_bytes(Encoding.DER) for each in authorities)
-    return ssl.create_default_context(cadata=b"".join(anchors))
+    return ssl.create_default_context(cadata=_anchors(authorities))
+
+
+def _anchors(authorities: Iterable[x509.Certificate]) -> bytes:
+    return b"".join(_at_any_host(each).public_bytes(Encoding.DER) for each in authorities)
 
 
 def _at_any_host(authority: x509.Certificate) -> x509.Certificate:
@@ -91,6 +94,7 @@ class Connector(aiohttp.TCPConnector):
     def __init__(self, ca: Path | None, timing: Timing | None = None) -> None:
         """Without `ca`, it trusts what the system does."""
         authorities = x509.load_pem_x509_certificates(ca.read_bytes()) if ca else []
+        self._keys = [its.public_key() for its in authorities]
         self._timing = timing or Timing()
         self._ca, self._retirements = ca, Retirements(authorities)
         self._context: ssl.SSLContext | bool = context(authorities) if ca else True
@@ -109,7 +113,11 @@ class Connector(aiohttp.TCPConnector):
             if req.host.endswith(_HERE):
                 req.server_hostname = req.host.removesuffix(_HERE)
             await self._keep_up()
-        connection = await super().connect(req, *more, **named)
+        try:
+            connection = await super().connect(req, *more, **named)
+        except aiohttp.ClientConnectorCertificateError:
+            self._trust_new_authorities()
+            raise
         transport = connection.transport
         if transport and (tls := transport.get_extra_info("ssl_object")):
             server = req.url.origin(), tls.getpeercert(binary_form=True)
@@ -123,6 +131,16 @@ class Connector(aiohttp.TCPConnector):
             if not self._guarding or self._guarding.done():
                 self._guarding = asyncio.create_task(self._guard())
         return connection
+
+    def _trust_new_authorities(self) -> None:
+        """The next call succeeds if its file has gained one, as when a fleet is made anew."""
+        with suppress(OSError, ValueError):
+            if self._ca and isinstance(self._context, ssl.SSLContext):
+                found = x509.load_pem_x509_certificates(self._ca.read_bytes())
+                if new := [its for its in found if its.public_key() not in self._keys]:
+                    self._context.load_verify_locations(cadata=_anchors(new))
+                    self._retirements.trust(new)
+                    self._keys += [its.public_key() for its in new]
 
     async def close(self, **options: Any) -> None:  # type: ignore[override]
         for task in filter(None, (self._guarding, self._asking)):
