@@ -3,7 +3,9 @@
 import shutil
 import subprocess
 from contextlib import closing
+from itertools import pairwise
 
+import numpy as np
 import pytest
 from calls import Caller
 from feeder.feeding import HEADER, ais_rows, finish, write_table
@@ -11,6 +13,7 @@ from feeder.test_restores import change_ledger
 from readers.eight_rows import WAKEMAP, until
 
 from wakemap.area import Area
+from wakemap.feeder import coverage
 from wakemap.feeder.ledger import Ledger
 from wakemap.feeder.parcel import Parcel
 from wakemap.readers import read_file
@@ -99,3 +102,13 @@ def test_hours_without_a_source_are_a_ledgers_own_only_where_its_file_goes_on(
     with closing(Ledger(tmp_path, "ours")) as ledger:
         past = ledger.history(new := read(rows), new.reports.in_area(Area()), "a.csv", False, False)
     assert past.fresh.any() and past.unsaid[past.fresh].all() == is_own
+
+
+@pytest.mark.long
+def test_a_few_seconds_that_another_ledger_has_fed_refuse_a_long_file(fed, tmp_path):
+    """They lie between the rows that a sample of the long one has."""
+    sampled = coverage._sample(np.arange(30_000.0))
+    first = next(int(at) + 4 for at, after in pairwise(sampled) if after - at > 25)
+    fed("ann", write_table(tmp_path / "a.csv", 16, first))
+    said = fed("bob", write_table(tmp_path / "b.csv", 30_000), code=1)
+    assert "another account" in said["stderr"]

@@ -9,7 +9,7 @@ It is also refused if it may be the log of a live source: of any that the craft 
 ledger's (see `hours`).
 """
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -25,7 +25,7 @@ from wakemap.feeder.parcel import unpacked
 from wakemap.readers.reports import Mask, track_number
 from wakemap.readers.sectors import Rows
 
-_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL = 1000, 8, 2000
+_SAMPLED, _ASKED_CRAFT, _WATCHES_A_CALL, _ROWS_A_CALL = 1000, 8, 2000, 5000
 NO_ROWS: dict[str, Any] = {"t": [], "x": [], "y": []}
 
 
@@ -40,13 +40,27 @@ async def refuse_if_covered(
     lost = past.rows_in(call for call in doubted if call.watch and call in past.calls)
     for own_past in False, True:
         if len(some := np.flatnonzero((fresh | lost) & (past.unsaid == own_past))):
-            some = some[_sample(rows.t[some])]
+            every, some = some, some[_sample(rows.t[some])]
             replies = await _refuse(fleet, ledger, rows[some], is_ais[some], past, own_past)
             live = some[[row for reply in replies for row in reply.get("live", ())]]
             if len(live := live[fresh[live]]):
                 raise _may_be_a_log(rows.t[live])
             unheard = min(reply.get("unheard", 0) for reply in replies)
+            async for craft, rest in _among_files(fleet, rows.t, np.setdiff1d(every, some)):
+                await _refuse(fleet, ledger, rows[rest], is_ais[rest], past, own_past, [craft])
     return unheard
+
+
+async def _among_files(fleet: Fleet, t: Floats, some: Rows) -> AsyncIterator[tuple[str, Rows]]:
+    """A sample may miss a short file. These are all the rows between the first file and the last,
+    in calls, for one of each set of craft that agree on when those are."""
+    asked, craft = NO_ROWS | {"sources": [], "is_live": True}, witnesses(fleet) * bool(len(some))
+    polled = await fleet.poll(craft, "/v1/covered", asked) if craft else {}
+    hours = {(*its.reply["filed_t"],): c for c, its in polled.items() if its.reply.get("filed_t")}
+    for (first_t, last_t), one in hours.items():
+        among = some[(first_t - 1 <= t[some]) & (t[some] <= last_t + 1)]
+        for start in range(0, len(among), _ROWS_A_CALL):
+            yield one, among[start : start + _ROWS_A_CALL]
 
 
 def _may_be_a_log(t: Floats) -> WakemapError:
@@ -100,11 +114,17 @@ def _sample(t: Floats) -> Rows:
 
 
 async def _refuse(
-    fleet: Fleet, ledger: Ledger, rows: Batch, is_ais: Mask, past: History, own_past: bool
+    fleet: Fleet,
+    ledger: Ledger,
+    rows: Batch,
+    is_ais: Mask,
+    past: History,
+    own_past: bool,
+    first: Sequence[str] = (),
 ) -> list[dict[str, Any]]:
     """Returns the replies, unless they show a file."""
     own = {"sources": ledger.sources(), "own_past": own_past}
-    replies = await ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y, "ais": is_ais} | own)
+    replies = await ask(fleet, {"t": rows.t, "x": rows.x, "y": rows.y, "ais": is_ais} | own, first)
     covered = {row for reply in replies for row in reply["rows"]}
     who = "another account or machine" if covered else "a copy of this ledger"
     stated = stated_by([call for call in past.during if call.watch])
