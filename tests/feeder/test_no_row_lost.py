@@ -332,7 +332,8 @@ def test_a_batch_says_how_long_a_live_feed_has_held_its_rows_and_a_files_does_no
         live = craft.folded[0]
         assert 3 <= live["watch"]["age_s"] <= live["age_s"][0] <= time.monotonic() - began_s
         finish(feed(write_table(tmp_path / "a.csv", 9), craft))
-    assert "age_s" not in {*craft.folded[-1], *craft.folded[-1]["watch"]}
+    filed = [its for its in craft.folded if its["watch"]["source"].startswith("file")]
+    assert filed and not any("age_s" in {*its, *its["watch"]} for its in filed)
 
 
 @pytest.mark.long

@@ -139,3 +139,31 @@ def test_a_group_is_joined_again_after_descriptors_ran_out(monkeypatch):
             assert "open files" in source.trouble
 
     asyncio.run(scenario())
+
+
+def test_a_serial_port_is_read_once_another_program_lets_go_of_it():
+    async def scenario():
+        source = LiveSource(os.ttyname(end), FileOptions(), (), False)
+        source.on_rows = rows.extend
+        with subprocess.Popen(["sleep", "60"], stdin=end) as other:
+            async with source.receiving([]):
+                try:
+                    await until(lambda: "another program" in source.trouble)
+                finally:
+                    other.kill()
+                await until(lambda: not source.trouble)
+                os.write(device, b"".join(LINES[:2]))
+                await until(lambda: len(rows) == 2)
+
+    (device, end), rows = os.openpty(), []
+    asyncio.run(scenario())
+    os.close(device)
+    os.close(end)
+
+
+def test_noise_does_not_show_that_a_sensor_runs():
+    source = LiveSource("udp://:1", FileOptions(), (), False)
+    source.datagram_received(b"\x80\xf8x\x00\r\x98\xe6\n", ("127.0.0.1", 1))
+    assert not source.has_heard
+    source.datagram_received(LINES[0], ("127.0.0.1", 1))
+    assert source.has_heard

@@ -64,6 +64,8 @@ class Entry(msgspec.Struct, array_like=True):
     """The other feeds that took these targets too, before this one knew its fleet."""
     was_waiting: bool = False
     """Whether its rows were in a pipe from the start, and no earlier run had read that text."""
+    slack_s: tuple[float, float] = 0.0, 0.0
+    """How far apart two copies of an AIS report may be dated: at rest, and under way."""
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -284,7 +286,10 @@ class Backlog(Outbox):
 
         with explained(self.path):
             marked = packed(await self.in_thread(commit), 0)
-            await asyncio.to_thread(os.fsync, self._log)
+            # A call must not go out before the bytes of its rows are on disk too.
+            spools = [it for name in self.decoded for it in self.path.with_name(name).glob("*.raw")]
+            synced = (asyncio.to_thread(_sync_if_there, its) for its in spools)
+            await asyncio.gather(asyncio.to_thread(os.fsync, self._log), *synced)
             await self.in_thread(os.pwrite, self._mark, marked, 0)
 
     def note(self, parcel: Parcel, state: str) -> None:
@@ -452,6 +457,11 @@ class Backlog(Outbox):
                 self.db.close()
                 for suffix in ".sqlite", ".mark", ".lock", ".restored", ".spool":
                     self.path.with_suffix(suffix).unlink(missing_ok=True)
+
+
+def _sync_if_there(path: Path) -> None:
+    with suppress(FileNotFoundError):  # It has been shortened.
+        sync(path)
 
 
 def append_rows(path: Path, rows: Sequence[tuple[Any, ...]]) -> None:

@@ -49,6 +49,8 @@ class Leftovers:
         """`is_ours` tells whether the rows now go to a fleet of that id, if that is known."""
         self.is_undecided = False
         """Whether all of the text was an older one's at the last `resume`, and that goes on."""
+        self.has_copies = False
+        """Whether `join` found one. What the folder knows of earlier runs may then be old."""
         self._passed: set[Path] = set()
         """The spools whose bytes it has passed over."""
         self._folder, self._options, self._say, self._is_ours = state_dir, options, say, is_ours
@@ -64,6 +66,7 @@ class Leftovers:
         """Rules 1 and 4. Returns the spool that now has the text."""
         with self._ended() as spools:
             joined: list[Spool] = []
+            self.has_copies = any(spool.is_copy for spool in spools)
             for spool in [*spools, own]:
                 if not self._is_kin(spool, own):
                     continue

@@ -43,14 +43,16 @@ class Pacing:
     def lasted_s(self) -> float:
         return self._lately[-1].at_s - self.first.at_s if self.first else 0.0
 
-    def has_caught_up(self, now_t: float) -> bool:
-        """Whether what was a recording now comes as a sensor gives it: its newest stretch is short
-        and of the present, or it has kept step for a minute."""
+    def has_caught_up(self, now_t: float, may_be_wrong: bool = True) -> bool:
+        """Whether what was a recording now comes as a sensor gives it: its newest stretch is of the
+        present and no further on than the clock, or it has kept step for a minute and its clock
+        `may_be_wrong`."""
         if len(self._lately) < 2:
             return False
         first, before, new = self._lately[0], self._lately[-2], self._lately[-1]
         if abs(new.last_t - now_t) < PRESENT_S:
-            return abs(new.last_t - new.first_t) <= new.at_s - before.at_s + IN_STEP_S
+            moved_s = min(abs(new.last_t - t) for t in (new.first_t, before.last_t))
+            return moved_s <= new.at_s - before.at_s + IN_STEP_S
         leads_s = [its.last_t - its.at_s for its in self._lately]
-        is_long = len(leads_s) > 2 and new.at_s - first.at_s >= _PROOF_S
+        is_long = may_be_wrong and len(leads_s) > 2 and new.at_s - first.at_s >= _PROOF_S
         return is_long and max(leads_s) - min(leads_s) <= IN_STEP_S

@@ -58,7 +58,7 @@ class Recorder:
     async def _flush(self) -> None:
         backlog, piped, decoded = self._backlog, self._source.piped, self._backlog.decoded
         with explained(backlog.path.parent):
-            await asyncio.gather(backlog.flush(), *[piped.sync()] if piped else [])
+            await backlog.flush()
             if piped and backlog.label:
                 piped.settle(decoded, backlog.label.fleet)
 
@@ -125,7 +125,7 @@ class Recorder:
             ),
             len(rows),
         )
-        entry.rivals = source.rivals
+        entry.rivals, entry.slack_s = source.rivals, source.slack_s
         if len(self._radars) > 1:
             self._tell_radars_apart(entry, now_s)
         if source.piped:

@@ -8,7 +8,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -17,10 +17,10 @@ import aiohttp
 from msgspec import structs
 
 from wakemap.batch import MAX_ROWS
-from wakemap.client import Attempt, ClientError, Target, Unavailable
+from wakemap.client import Attempt, ClientError, Target
 from wakemap.feeder import next_calls
 from wakemap.feeder.ages import uptime_s
-from wakemap.feeder.backlog import Backlog, Entry, Label
+from wakemap.feeder.backlog import Backlog, Label
 from wakemap.feeder.courier import Courier, Tally
 from wakemap.feeder.discards import Discards, recall
 from wakemap.feeder.doubted import Doubted
@@ -31,10 +31,11 @@ from wakemap.feeder.next_calls import TRUSTED_S, BacklogTurn, Call, Calls, Overt
 from wakemap.feeder.owners import Owners
 from wakemap.feeder.parcel import Parcel
 from wakemap.feeder.recorder import Recorder
-from wakemap.feeder.replays import Replays
+from wakemap.feeder.repeats import Repeats, lasting
+from wakemap.feeder.sieve import Sieve
 from wakemap.feeder.stop import Stop
 from wakemap.readers import _locks, ports
-from wakemap.readers.live import SENT_BY_ANOTHER, LiveSource
+from wakemap.readers.live import LiveSource
 from wakemap.readers.reports import track_number
 
 _MOST_TWINS = 256
@@ -85,9 +86,16 @@ class Relay:
     def track_breaks(self) -> int:
         return sum(lookout.tracker.breaks for lookout in self._lookouts.values())
 
-    async def run(self, stop: Stop, on_tick: Callable[[], Any]) -> None:
-        """Delivers until `stop` is set. What is then not saved stays on disk."""
-        with ExitStack() as held:
+    async def run(
+        self, stop: Stop, on_tick: Callable[[], Any], receiving: AbstractAsyncContextManager[None]
+    ) -> None:
+        """Delivers until `stop` is set. What is then not saved stays on disk. It begins `receiving`
+        once a backlog can take the rows."""
+        async with AsyncExitStack() as held:
+            self._beginning = [partial(held.enter_async_context, receiving)]
+            self._repeats = Repeats(self._folder, lasting(self._label.url), held)
+            if self._repeats:
+                self._source.take_old_reports()
             for twin in range(_MOST_TWINS * self._source.is_pipe):
                 if lock := _locks.take(self._name(self._label), str(twin)):
                     held.enter_context(lock)
@@ -99,7 +107,7 @@ class Relay:
             self._source.fleet, self._former = self._memo.fleet, self._memo.name
             self._label = structs.replace(self._label, met=self._memo.fleet)
             await self._run_for_each_fleet(stop, on_tick)
-            if self._source.piped:  # Its writer may rely on the exit, and a tally may miss rows.
+            if self._source.is_pipe:  # Its writer may rely on the exit, and a tally may miss rows.
                 left = await asyncio.to_thread(Backlog.rows_left, self._folder, self._heir)
                 self._tally.total += max(left - self._tally.waiting, 0)
 
@@ -128,10 +136,13 @@ class Relay:
         self._own = await asyncio.to_thread(Backlog.new, self._folder, label)
         recall(self._memo, self._own)
         self._recorder = recorder = Recorder(self._source, self._own, self._tally)
-        tasks = [
-            *map(asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()])
-        ]
+        tasks = list[asyncio.Task[None]]()
         try:
+            while self._beginning:
+                await self._beginning.pop()()
+            tasks += map(
+                asyncio.create_task, [self._run(stop), recorder.sync(), recorder.keep_hours()]
+            )
             while not (ended := [task for task in tasks if task.done()]):
                 recorder.tick()
                 await asyncio.wait(tasks, timeout=0.5, return_when=asyncio.FIRST_COMPLETED)
@@ -178,7 +189,8 @@ class Relay:
         self._memo = self._memo if self._memo.fleet == fleet.id else Memo(fleet.id)
         self._memo.name = self._name(self._label)
         await self._remember()
-        self._turns, self._replays = {}, Replays(fleet, self._folder, self._source.skipped)
+        self._turns, skipped = {}, self._source.skipped
+        self._sieve = Sieve(fleet, self._own, skipped, self._tally, self._repeats, self._sends_all)
         self._doubted = Doubted(self._source)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         self._turns[self._own] = self._turn_of(fleet, self._own)
@@ -418,8 +430,8 @@ class Relay:
                 return
             entries, lookout = await backlog.read(), self._lookouts[backlog]
             label = backlog.label or self._label
-            self._leave_targets([entry for _, entry in entries], label)
-            if not await self._sift(backlog, [entry for _, entry in entries], courier, stop):
+            heard, name = [entry for _, entry in entries], self._name(label)
+            if not await self._sieve.sift(backlog, heard, name, courier, stop):
                 return
             lookout.ownership.join(owners.name, owners.craft)
             others = owners.besides(self._selves(label))
@@ -439,36 +451,6 @@ class Relay:
             lookout.rejected = lookout.ownership.left = 0
             if backlog.unread:
                 return
-
-    async def _sift(
-        self, backlog: Backlog, entries: list[Entry], courier: Courier, stop: Stop
-    ) -> bool:
-        """False if it must stop before a craft can tell. The entries then stay on disk."""
-        name = self._name(backlog.label or self._label)
-        own = [f"{sensor} {name}" for sensor in ("ais", "guessed radar")]
-        while not self._sends_all:
-            try:
-                aside = await self._replays.sift(entries, courier.able[0], own, backlog.path.stem)
-            except Unavailable as error:
-                courier.check()
-                self._tally.trouble = str(error)
-                await asyncio.sleep(0.5)
-                if time.monotonic() >= stop.last_s:
-                    return False
-            else:
-                self._tally.total -= aside
-                break
-        return True
-
-    def _leave_targets(self, entries: list[Entry], label: Label) -> None:
-        """Those that another feed of the same fleet has taken."""
-        fellows = {*label.fellows, track_number(label.fleet)}
-        for entry in (entry for entry in entries if fellows.intersection(entry.rivals)):
-            heard, entry.radar_runs = len(entry.rows), None
-            entry.rows = [row for row in entry.rows if row[6]]
-            if targets := heard - len(entry.rows):
-                self._tally.total -= targets
-                self._source.skipped.add(SENT_BY_ANOTHER, count=targets)
 
     def _news(self) -> dict[str, Any]:
         """Mostly for the craft's metrics."""

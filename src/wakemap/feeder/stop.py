@@ -9,7 +9,11 @@ from contextlib import suppress
 class Stop(asyncio.Event):
     """Once it is set, what was heard is still delivered, until `last_s`."""
 
-    last_s = math.inf
+    last_s, is_signalled = math.inf, False
+
+    def on_signal(self, seconds: float) -> None:
+        self.is_signalled = True
+        self.within(seconds)
 
     def within(self, seconds: float) -> None:
         self.last_s = min(self.last_s, time.monotonic() + seconds)

@@ -88,7 +88,7 @@ class LiveSource(asyncio.DatagramProtocol):
         self.is_pipe, self.piped = ports.is_pipe(url), piped
         self.has_room: Callable[[], bool] = lambda: True
         """Without room for its rows, a pipe is not read, and so holds its writer back."""
-        self._stopped = False
+        self._stopped = self._takes_old = False
         self._waiting = self._spooled(piped) if piped else iter(())
         self.on_end: Callable[[], None] = lambda: None
         """Called when a pipe ends, or a port or pipe proves unreadable: `receiving` then raises."""
@@ -125,6 +125,14 @@ class LiveSource(asyncio.DatagramProtocol):
 
     def skips_radar(self, host: str) -> bool:
         return self._streams.skips_radar(host)
+
+    @property
+    def slack_s(self) -> tuple[float, float]:
+        return self._streams.slack_s
+
+    def take_old_reports(self) -> None:
+        self._takes_old = True
+        self._streams.take_old_reports()
 
     @property
     def has_heard(self) -> bool:
@@ -197,7 +205,7 @@ class LiveSource(asyncio.DatagramProtocol):
             elif _is_url(self.url):
                 self._claim(self._resolve(self._host))
                 self._start(self._dial(), stack)
-            else:
+            elif self.piped or not self.is_pipe:  # Or its pipe has yet to give a row.
                 self._start(self._read(), stack)
             yield
         if self._error:
@@ -376,6 +384,8 @@ class LiveSource(asyncio.DatagramProtocol):
             except BlockingIOError:
                 why = "another program took what it had"
                 self.skipped.notes["port"] = f"Another program reads {self.url}, so rows are lost."
+            except ports.Busy as error:
+                why = str(error)
             except PermissionError:
                 why = "this user may not read it; join its group, often dialout"
             except OSError as error:
@@ -389,6 +399,8 @@ class LiveSource(asyncio.DatagramProtocol):
             self._streams = resumed(
                 self.url, self.options, self.skipped, *context(spool, spool.decoded)
             )
+            if self._takes_old:
+                self._streams.take_old_reports()
             yield from piped.waiting(spool)
 
     async def _read_pipe(self, piped: Piped) -> None:

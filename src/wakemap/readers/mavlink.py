@@ -36,7 +36,7 @@ _LINE = "MAVLink "
 _BLOCK_BYTES = 1 << 20
 _LONGEST_BYTES = 8 + 10 + 0x50 + 2 + 13
 _VALID_COURSE, _VALID_SPEED, _TOO_FAST = 2, 4, 8
-_SAME_REPORT_S = 5.0
+SAME_REPORT_S = 5.0
 _MAX_VESSELS = 10_000
 _AUTOPILOT = 1
 _GONE_S = _STEP_S = 60.0
@@ -207,7 +207,7 @@ class Decoder(nmea.Decoder):
         """An autopilot sends each report again for minutes, with its age in `tslc`."""
         t, content = self._now() - its.tslc, (its.lon, its.lat, its.velocity, its.COG)
         last, last_t = self._reports.pop(its.MMSI, (None, 0.0))
-        is_repeat = content == last and (its.velocity > 50 or t - last_t <= _SAME_REPORT_S)
+        is_repeat = content == last and (its.velocity > 50 or t - last_t <= SAME_REPORT_S)
         self._reports[its.MMSI] = content, last_t if is_repeat else t
         if len(self._reports) > _MAX_VESSELS:
             self._reports.popitem(last=False)

@@ -4,8 +4,6 @@ Decoding goes on where another run has stopped. The bytes before that offset are
 their rows dropped, which restores the header, the clock, and any unfinished line or frame.
 """
 
-import asyncio
-import os
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -14,6 +12,7 @@ from wakemap.readers import mavlink
 from wakemap.readers.live_table import LiveTable
 from wakemap.readers.options import FileOptions
 from wakemap.readers.ports import Pipe
+from wakemap.readers.radar import Row
 from wakemap.readers.reports import Skipped, SourceError
 from wakemap.readers.spool import BLOCK_BYTES, Spool, note_decoded
 from wakemap.readers.streams import Streams
@@ -21,7 +20,7 @@ from wakemap.readers.streams import Streams
 HEAD_BYTES = 1 << 14
 """A table's header and first rows lie in so many."""
 _SENTENCES = b"!", b"$", b"\\"
-_LONG_BYTES = 1 << 20
+_LONG_BYTES, _FIRST_ROWS = 1 << 20, 20
 
 
 def resumed(
@@ -64,6 +63,30 @@ def times(options: FileOptions, head: bytes, lead: bytes, data: bytes) -> list[f
     streams = resumed("", options, Skipped(), head, lead)
     streams.rows("", None, data)
     return streams.times or [fix[0] for fix in streams.take_positions()]
+
+
+class Dates:
+    """The times in a text, stretch by stretch. Where a live source would take this machine's time,
+    a log may have its own: by a base station, or by `start_t`."""
+
+    def __init__(self, options: FileOptions) -> None:
+        self._options, self._read = options, 0
+        self._log = Streams("", options, Skipped(), None, is_live=False)
+        self.are_a_logs = False
+        """Whether the last were, so that a live source would date those rows otherwise."""
+        self.first_rows: list[Row] = []
+
+    def of(self, spool: Spool, start: int, end: int) -> list[float]:
+        streams = resumed("", self._options, skipped := Skipped(), *context(spool, start))
+        rows = streams.rows("", None, data := spool.read(start, end))
+        self.first_rows = self.first_rows or rows[:_FIRST_ROWS]
+        self._log.rows("", None, b"\n" * (start != self._read) + data)
+        self._read, logged = end, self._log.times
+        self._log.take_positions()
+        if streams.times:
+            self.are_a_logs = "wall" in skipped.notes and bool(logged)
+            return logged if self.are_a_logs else streams.times
+        return [fix[0] for fix in streams.take_positions()]
 
 
 @dataclass(slots=True)
@@ -116,9 +139,6 @@ class Piped:
     @property
     def is_long(self) -> bool:
         return self.spools[-1].kept_bytes > _LONG_BYTES
-
-    async def sync(self) -> None:
-        await asyncio.to_thread(os.fsync, self.spools[-1].fileno())
 
     def settle(self, decoded: dict[str, int], fleet: str) -> None:
         """A backlog has synced the rows up to these offsets."""

@@ -20,20 +20,26 @@ from wakemap.readers.reports import Skipped
 
 MAX_SENDERS = 256
 _GPSD = re.compile(r'\{"class": ?"(VERSION|DEVICES?|WATCH)"')
-_GONE_S, _IDLE_S, _FRAMED_S = 50.0, 3600.0, 10.0
+_GONE_S, _IDLE_S, _FRAMED_S, _LISTED_S = 50.0, 3600.0, 10.0, 600.0
 _AGREE_M, _FASTEST_M_S = 200.0, 30.0
 _LONGEST_ROW = 1 << 16
 
 
 class Streams:
     def __init__(
-        self, url: str, options: FileOptions, skipped: Skipped, table: LiveTable | None
+        self,
+        url: str,
+        options: FileOptions,
+        skipped: Skipped,
+        table: LiveTable | None,
+        is_live: bool = True,
     ) -> None:
-        """`table` is for a source that may be one."""
+        """`table` is for a source that may be one. Unless it `is_live`, it is dated as a log is."""
+        self._is_live = is_live
         self.times: list[float] = []
         """Of the rows in the last bytes, whether or not they were upheld."""
         self.heard_s = -math.inf
-        """When the last line came."""
+        """When the last line came that was no noise."""
         self.framed_s = -math.inf
         """When the last frame of MAVLink came, of any kind."""
         self.radar_s = -math.inf
@@ -49,6 +55,19 @@ class Streams:
         """When each host last gave a target, and an AIS report."""
         self.fixes: dict[str, tuple[float, Position]] = {}
         """Each host's last position that was taken, and when."""
+
+    @property
+    def slack_s(self) -> tuple[float, float]:
+        """How far apart two copies of an AIS report may be dated: at rest, and under way. A table
+        dates its own, and may round its places."""
+        if self._table and self._table.has_header:
+            return 0.0, 0.0
+        is_framed = time.monotonic() - self.framed_s < _FRAMED_S
+        return mavlink.SAME_REPORT_S * is_framed, _LISTED_S
+
+    def take_old_reports(self) -> None:
+        """Its caller knows which of an autopilot's list an earlier feed has sent."""
+        self._heard.since_s = -math.inf
 
     def skips_radar(self, host: str) -> bool:
         """Whether its targets cannot be placed."""
@@ -70,9 +89,11 @@ class Streams:
                 del recent[next(iter(recent))]
         if not lines:
             return []
-        self.heard_s = time.monotonic()
+        if any(nmea.SENTENCE.search(line) or _GPSD.match(line) for line in lines):
+            self.heard_s = time.monotonic()
         rows: list[Row] = []
         if self._table and any(claimed := list(map(self._table.claims, lines))):
+            self.heard_s = time.monotonic()
             rows = self._table.rows(list(compress(lines, claimed)))
             self.times += self._table.times
             lines = [
@@ -135,7 +156,8 @@ class Streams:
     def _decoder(self, host: str) -> nmea.Decoder:
         options = self._options
         radar = Radar(f"{self._url} {host}", options.radar_at, options.radar_reference)
-        return mavlink.Decoder(self._skipped, Clock(live=True), radar, self._heard, options)
+        clock = Clock(live=True) if self._is_live else Clock(start_t=options.start_t)
+        return mavlink.Decoder(self._skipped, clock, radar, self._heard, options)
 
     def _lines(self, origin: Any, data: bytes, is_datagram: bool) -> list[str]:
         """Every byte is searched both for frames and for sentences, and their checksums decide."""
