@@ -12,4 +12,4 @@ Naming `/etc/default` among the things to delete would have been shorter, but wo
 
 **Cost.** `--node` no longer takes an option away by leaving it out. `--node ''` takes all away, and so does editing the file.
 
-**Tests.** The last three of `tests/admin/test_installing.py`.
+**Tests.** `tests/admin/test_installing.py`. One of them is for a mistake in these checks that a second independent model found: they also judged the caller's own `WAKEMAP_CA`.

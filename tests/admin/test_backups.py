@@ -5,17 +5,22 @@ import shutil
 import signal
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from admin.commands import run
+from aiohttp.test_utils import make_mocked_request
 from calls import Caller, eventually, rows
 
 from wakemap.admin.authority import Authority
 from wakemap.area import Area
+from wakemap.cli import backup as backup_command
 from wakemap.credentials import Bundle
 from wakemap.lab.oracle import Oracle
 from wakemap.lab.sim import Pace, Simulation
 from wakemap.lab.worlds import make_world
+from wakemap.node.api.backups import Backups
+from wakemap.node.refusal import Refusal
 from wakemap.node.storage import backups
 from wakemap.node.storage.place import PlacedStore
 from wakemap.node.storage.store import Store
@@ -190,3 +195,39 @@ def test_a_backup_that_cannot_finish_leaves_its_folder_as_it_is(backup, monkeypa
     monkeypatch.setattr("wakemap.cli.backup._fetch", fetch)
     assert run("backup", file, "--api", "http://127.0.0.1:1", "--key", "any").exit_code == 1
     assert [path.read_bytes() for path in file.parent.iterdir()] == [b"another run's"]
+
+
+def test_a_slow_backup_holds_up_no_other_and_a_third_is_refused_at_once(monkeypatch):
+    async def scenario():
+        began, ended = asyncio.Queue(), asyncio.Event()
+
+        async def parts(_):
+            began.put_nowait(None)
+            await ended.wait()
+            return iter([b"all"])
+
+        monkeypatch.setattr(Backups, "_parts", parts)
+        calls = Backups(*[Mock()] * 6)
+        sending = [asyncio.create_task(calls.send(make_mocked_request("GET", "/"))) for _ in "ab"]
+        async with asyncio.timeout(60):
+            await began.get(), await began.get()
+            with pytest.raises(Refusal, match="other backups"):
+                await calls.send(make_mocked_request("GET", "/"))
+        ended.set()
+        return [its.status for its in await asyncio.gather(*sending)]
+
+    assert asyncio.run(scenario()) == [200, 200]
+
+
+@pytest.mark.long
+def test_a_backup_goes_on_to_another_craft(make_fleet, tmp_path, monkeypatch):
+    async def download(craft, draft):
+        if craft.api == fleet.running.craft[0].api:
+            draft.write(bytes(1 << 20))
+            raise TimeoutError
+        await really_download(craft, draft)
+
+    fleet, file, really_download = make_fleet(3), tmp_path / "backup", backup_command._download
+    monkeypatch.setattr(backup_command, "_download", download)
+    assert "a backup of craft-001" in run("backup", file, "--fleet", fleet.folder).output
+    assert restore(file, fleet.folder, "craft-001", tmp_path / "new").exit_code == 0

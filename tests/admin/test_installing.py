@@ -235,3 +235,8 @@ def test_an_earlier_address_is_dropped_and_all_else_stays(card, fleet, is_moved)
     assert done.output.count("Dropped") == 2
     assert options_of(card) == 'WAKEMAP_OPTIONS="--api 0.0.0.0:80 --max-rows 9"\n'
     assert options_of(card, "wakemap-feed") == "OTHER=1\n"
+
+
+def test_the_callers_own_environment_is_not_judged(card, monkeypatch):
+    monkeypatch.setenv("WAKEMAP_CA", "ca.pem")
+    assert install(card, packed(card)).exit_code == 0

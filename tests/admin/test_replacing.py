@@ -125,3 +125,15 @@ def test_one_that_was_cut_short_is_finished(tmp_path, monkeypatch, is_repeated):
     assert Authority(folder).roster().shuts_out(3) and archive.exists()
     archive.unlink()
     assert run("keys", folder).exit_code == 0 and not archive.exists()
+
+
+def test_packing_the_new_craft_finishes_one_that_was_cut_short(tmp_path, monkeypatch):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    Authority.create(folder := tmp_path / "fleet", 4, Area())
+    with monkeypatch.context() as patch:
+        patch.setattr(Authority, "shut_out", interrupt)
+        assert run("replace", folder, "craft-003", tmp_path / "new.tar").exit_code == 1
+    assert run("pack", folder, "craft-004", tmp_path / "new.tar").exit_code == 0
+    assert Authority(folder).roster().shuts_out(3)

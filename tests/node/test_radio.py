@@ -289,6 +289,20 @@ def test_replies_through_the_radio_wait_for_the_duty(lan, has_savings):
     assert has_savings or spent_s <= 0.12 * (time.monotonic() - began)
 
 
+@pytest.mark.long
+def test_a_command_gets_through_a_radio_that_has_no_savings(lan):
+    on_one_subnet(lan)
+    lan.sh("hub", "ip address add 10.9.0.254/16 dev sky")
+    (lan.fleet / "data/craft-000/restored").touch()
+    began, before_s = time.monotonic(), sent_on_air_s(lan, 0)
+    lan.start(0, options=[*DUTY, "1"])
+    lan.says(0, "serving")
+    lan.sh("hub", f"ip route add {HOSTS[0]} via 10.9.0.1")
+    done = lan.wakemap("keys", lan.fleet, "--new", "sensor", "--api", f"https://{HOSTS[0]}:7400")
+    assert done.returncode == 0, done.stderr
+    assert 0.1 < sent_on_air_s(lan, 0) - before_s <= 0.01 * (time.monotonic() - began + 20)
+
+
 def test_a_second_radio_is_refused(lan):
     bundle = lan.fleet / "bundles/craft-000"
     refused = lan.wakemap("node", bundle, "--data", "data", *RADIO, "--radio", "air2")

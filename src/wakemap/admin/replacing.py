@@ -48,11 +48,17 @@ def unfinished(authority: Authority) -> list[Replacement]:
     return [its for its in found if nonces.get(its.new) == its.nonce]
 
 
+def shut_out_the_old(authority: Authority, new: str) -> None:
+    """Before the new one is packed, which ends the record of the intent."""
+    old = {its.old for its in unfinished(authority) if its.new == new}
+    authority.shut_out(old & authority.roster().handing_over)
+
+
 def finish(folder: Path, apis: Sequence[str], release: Release) -> Iterator[Replacement]:
     """Each that has been begun."""
     for intent in unfinished(Authority(folder)):
         with changing(folder, apis, release=release) as authority:
-            authority.shut_out({intent.old} & authority.roster().handing_over)
+            shut_out_the_old(authority, intent.new)
         with Authority.editing(folder, release) as authority:
             if not Path(intent.archive).exists():
                 packing.pack(authority, authority.find(intent.new), Path(intent.archive))

@@ -71,8 +71,8 @@ def pack(folder: Path, name: str, archive: Path, apis: tuple[str, ...]) -> None:
 
     It empties the data folder in DIR, since a craft must get its first one only once.
     """
-    with _changing(folder, apis, offline=True):  # An old folder's bundle takes revoked keys.
-        pass
+    with _changing(folder, apis, offline=True) as authority:  # An old bundle takes revoked keys.
+        replacing.shut_out_the_old(authority, name)
     with Authority.editing(folder, _release()) as authority:
         has_data = packing.pack(authority, authority.find(name), archive)
     click.echo(f"Wrote {archive}. Move it to {name} by a private route, and keep no copy.")

@@ -17,7 +17,7 @@ from wakemap.credentials import sync
 from wakemap.errors import WakemapError
 from wakemap.node.storage import backups
 
-_SILENCE_S = 60
+_SILENCE_S, _TRIES = 60, 3
 
 
 @click.command("backup")
@@ -54,15 +54,23 @@ def command(file: Path, target: _ask.Target) -> None:
 
 async def _fetch(target: _ask.Target, draft: IO[bytes]) -> str:
     async with session(target.ca) as http:
-        health = await target.poll(http, "/healthz", timeout_s=5)
+        health = await target.survey(http, "/healthz", timeout_s=5)
         name = min(health, key=lambda its: (health[its].status != 200, not health[its].status))
         if not health[name].status:
             raise WakemapError(f"no craft answers. {health[name].error}")
-        try:
-            await _download(target.endpoint(http, name), draft)
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise WakemapError(f"{name} broke off, so no backup is made: {error}") from error
-    return name
+        alike = (its for its in health if (its in target.stations) == (name in target.stations))
+        failures = []
+        for its in [its for its in alike if health[its].status == 200][:_TRIES] or [name]:
+            draft.seek(0)
+            draft.truncate()
+            try:
+                await _download(target.endpoint(http, its), draft)
+                return its
+            except (aiohttp.ClientError, TimeoutError) as error:
+                failures.append(f"{its} broke off, so no backup is made: {error}")
+            except WakemapError as error:
+                failures.append(str(error))
+    raise WakemapError(failures[0])
 
 
 async def _download(craft: Endpoint, draft: IO[bytes]) -> None:

@@ -1,5 +1,6 @@
 """`wakemap install`: this machine as one craft or station, with its services."""
 
+import os
 import re
 import shlex
 import sqlite3
@@ -101,6 +102,7 @@ def command(
     given. Without a file, it renews the services and restarts them, as an upgrade needs.
     """
     machine = Machine(root)
+    os.environ.pop("WAKEMAP_CA", None)  # The checks would read it, and no service does.
     bundle, files = installing.unpack(archive) if archive else (machine.installed(), {})
     if bundle is None or (backup and not archive):
         raise click.UsageError("give the FILE.tar that `wakemap pack` has written for this craft")

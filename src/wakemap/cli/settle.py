@@ -30,7 +30,7 @@ async def _settle(target: _ask.Target, patience_s: float) -> int:
     async with session(target.ca) as http:
         least, moved_s, ordered_s = inf, -inf, -inf
         while True:
-            polled = await target.poll(http, "/v1/settle", 5)
+            polled = await target.survey(http, "/v1/settle", 5)
             held = {name: a.reply["holding_back"] for name, a in polled.items() if a.status == 200}
             if not held:
                 failed = max(polled.values(), key=lambda attempt: attempt.status)

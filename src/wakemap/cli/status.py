@@ -62,11 +62,11 @@ def command(target: _ask.Target, as_json: bool) -> None:
 async def _poll(target: _ask.Target) -> tuple[dict[str, Attempt], dict[str, str]]:
     """Each craft's reply, and the causes of those that refuse batches."""
     async with session(target.ca) as http:
-        health = await target.poll(http, "/healthz", timeout_s=2)
+        health = await target.survey(http, "/healthz", timeout_s=2)
         unsaving = {n: why for n, a in health.items() if (why := a.reply.get("refuses_batches"))}
         # Only the status says why a craft is not ready.
         unready = target.only(name for name, attempt in health.items() if attempt.status == 503)
-        return health | await unready.poll(http, "/v1/status", timeout_s=2), unsaving
+        return health | await unready.survey(http, "/v1/status", timeout_s=2), unsaving
 
 
 def _recovery(recovering: dict[str, list[str]]) -> list[tuple[str, str]]:

@@ -67,10 +67,10 @@ class Attempt:
         return f"{self.api}: {self.reply.get('error', f'HTTP status {self.status}')}"
 
 
-def session(ca: str | PathLike[str] | None = None) -> aiohttp.ClientSession:
+def session(ca: str | PathLike[str] | None = None, *, protocol: str = "") -> aiohttp.ClientSession:
     """A connection pool for any number of clients. `ca` is the fleet's certificate, for https."""
     try:
-        connector = Connector(Path(ca) if ca else None)
+        connector = Connector(Path(ca) if ca else None, protocol=protocol)
     except (OSError, ValueError) as error:
         raise ClientError(f"{ca} is not a readable PEM certificate: {error}") from error
     return aiohttp.ClientSession(connector=connector)

@@ -13,6 +13,7 @@ import msgspec
 
 from wakemap.area import Area
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode
+from wakemap.client._window import Window
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running, takes_no_batches
 
@@ -91,6 +92,16 @@ class Target:
         data = None if body is None else encode(body)
         calls = [Endpoint(http, a, self.key).call(method, path, timeout_s, data) for a in self.apis]
         return dict(zip(self.craft, await asyncio.gather(*calls), strict=True))
+
+    async def survey(
+        self, http: aiohttp.ClientSession, path: str, timeout_s: float
+    ) -> dict[str, Attempt]:
+        """Likewise a GET, but no faster than the link allows, so it may take longer."""
+        endpoints = {api: Endpoint(http, api, self.key) for api in self.apis}
+        attempts = await Window(timeout_s).each(
+            self.apis, lambda api, silence_s: endpoints[api].call("GET", path, silence_s)
+        )
+        return dict(zip(self.craft, attempts, strict=True))
 
     async def with_stations_first(self, http: aiohttp.ClientSession) -> Self:
         """Only those that answer at once, so that one which is off holds nobody up."""

@@ -91,14 +91,18 @@ class _Resolver(aiohttp.ThreadedResolver):
 
 
 class Connector(aiohttp.TCPConnector):
-    def __init__(self, ca: Path | None, timing: Timing | None = None) -> None:
-        """Without `ca`, it trusts what the system does."""
+    def __init__(self, ca: Path | None, timing: Timing | None = None, protocol: str = "") -> None:
+        """Without `ca`, it trusts what the system does. Its calls also offer `protocol` by ALPN."""
         authorities = x509.load_pem_x509_certificates(ca.read_bytes()) if ca else []
         self._keys = [its.public_key() for its in authorities]
         self._timing = timing or Timing()
         self._ca, self._retirements = ca, Retirements(authorities)
         self._context: ssl.SSLContext | bool = context(authorities) if ca else True
-        super().__init__(limit=0, ssl=self._context, resolver=_Resolver())
+        own = self._context
+        if protocol:
+            own = context(authorities) if ca else ssl.create_default_context()
+            own.set_alpn_protocols(["http/1.1", protocol])
+        super().__init__(limit=0, ssl=own, resolver=_Resolver())
         self._cleared: dict[_Server, object] = {}
         """Those that were not retired, by what was known then."""
         self._in_use: dict[asyncio.Transport, _Server] = {}

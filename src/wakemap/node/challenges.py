@@ -17,6 +17,10 @@ from wakemap.node.inputs import Decree
 
 ASKING = "challenge"
 """In place of a key, it asks for one."""
+PROTOCOL = "wakemap-command"
+"""The commands offer this in their TLS hello, so that a radio with a duty can serve them first."""
+HELD_HEADER = "Wakemap-Roster"
+"""The `fingerprint` of the roster that the caller has. A craft does not send that one again."""
 _PURPOSE, _LIFE_S = b"call", 60.0
 _HEAD = struct.Struct("!Hd8s")  # The craft, its uptime, and a nonce.
 _HASH_BYTES = 32
@@ -24,6 +28,10 @@ _HASH_BYTES = 32
 
 def _digest(decree: Decree | None) -> bytes:
     return hashlib.sha256(msgpack.encode(decree)).digest()
+
+
+def fingerprint(signed_roster: bytes) -> str:
+    return hashlib.sha256(signed_roster).hexdigest()[:32]
 
 
 def giver(challenge: bytes) -> int:

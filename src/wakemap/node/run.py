@@ -148,6 +148,8 @@ def _tls(options: Options, host: str) -> ssl.SSLContext | None:
         return None
     pem = options.tls or options.bundle / API_CERTIFICATE_FILE
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    if options.duty:
+        context.num_tickets = 0  # They would be a third of each handshake's bytes.
     try:
         context.load_cert_chain(pem)
     except OSError as error:

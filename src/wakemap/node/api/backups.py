@@ -9,7 +9,6 @@ from aiohttp import web
 
 from wakemap.credentials import Bundle
 from wakemap.history.archive import Archive
-from wakemap.node.api import http
 from wakemap.node.driver import Driver
 from wakemap.node.past import event_log
 from wakemap.node.past.station import Station
@@ -20,6 +19,7 @@ from wakemap.node.storage.store import Store
 
 MEDIA_TYPE = "application/octet-stream"
 _DISK_WAIT_S = 10.0
+_AT_ONCE = 2  # Each holds a checkpoint in memory.
 _SHARE_BYTES = 1 << 18
 
 
@@ -42,12 +42,14 @@ class Backups:
     ) -> None:
         self._folder, self._station = folder, station
         self._bundle, self._driver, self._store, self._admission = bundle, driver, store, admission
-        self._turn = asyncio.Lock()
+        self._room = asyncio.Semaphore(_AT_ONCE)
 
     async def send(self, request: web.Request) -> web.StreamResponse:
         """A backup, with all that the craft counts now. Only its own bundle opens it."""
-        async with self._turn:  # Each holds a checkpoint in memory.
-            http.check_key_again(request)
+        if self._room.locked():
+            why = "this craft is sending other backups; back up another, or retry later"
+            raise Refusal(503, why, waiting_for=[])
+        async with self._room:
             self._admission.require_ready()
             parts = await self._parts()
             response = web.StreamResponse(headers={"Content-Type": MEDIA_TYPE})

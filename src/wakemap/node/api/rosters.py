@@ -126,8 +126,10 @@ class Rosters:
             if isinstance(note, HandedOver) and heir not in craft.roster.retired
             for giver in note.crafts
         ]
+        signed = self._held.signed
+        is_known = request.headers.get(challenges.HELD_HEADER) == challenges.fingerprint(signed)
         news = shapes.RosterNews(
-            b64encode(self._held.signed).decode(),
+            "" if is_known else b64encode(signed).decode(),
             craft.me,
             sorted({*craft.silent(), *craft.roster.retired}),
             heirs + [(craft.me, heir) for heir in own_heirs],
