@@ -246,9 +246,10 @@ def der(pem):
     return x509.load_pem_x509_certificate(pem.read_bytes()).public_bytes(Encoding.DER)
 
 
-async def stand_in(stack, pem, news=bytes, shows=b"", host=None):
+async def stand_in(stack, pem, news=bytes, shows=b"", host=None, late_s=0):
     async def answer(request):
         if request.path == "/ca.pem":
+            await asyncio.sleep(late_s)
             return web.Response(body=news(), headers={CRAFT_HEADER: b64encode(shows).decode()})
         if request.path != "/v1/watch":
             return web.json_response({})
@@ -286,8 +287,17 @@ def test_under_another_authority_only_the_heir_is_trusted_at_a_retired_crafts_ho
             api = await stand_in(stack, pem, shows=shown[shows])
             return await Endpoint(http, api, "key").call("GET", "/v1/status", 30)
 
+    async def is_ever_answered_sooner_than_a_check():
+        async with AsyncExitStack() as stack, session(fleet.ca) as http:
+            api = await stand_in(stack, pem, shows=shown[shows], late_s=0.6)
+            for _ in range(20 if shows == "the heir's" else 3):
+                if (await Endpoint(http, api, "key").call("GET", "/v1/status", 0.5)).status:
+                    return True
+            return False
+
     attempt = asyncio.run(scenario())
     assert attempt.status == 200 if shows == "the heir's" else "retired" in attempt.error
+    assert asyncio.run(is_ever_answered_sooner_than_a_check()) == (shows == "the heir's")
 
 
 def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path):

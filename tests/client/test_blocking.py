@@ -95,6 +95,8 @@ def test_candidates_become_fields_in_the_shape_of_the_points():
     np.testing.assert_array_equal(found.of_pattern("b").course_deg, [[270, np.nan], [np.nan, 270]])
     assert found.heaviest().cov.shape == (2, 2, 2, 2)
     assert np.isnan(Velocities.of((), [reply([[]])]).heaviest().vx)
+    unwatched = reply(points[:1]) | {"densities": [0], "watched_s": [0]}
+    assert Velocities.of((), [unwatched]).to_frame()["density"].isna().all()
 
 
 @pytest.mark.long

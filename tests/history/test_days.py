@@ -96,6 +96,8 @@ def test_a_line_that_turns_back_is_crossed_both_ways_and_one_outside_is_not_watc
     hook = shapely.LineString([(5000, 4000), (5000, 6000), (7000, 6000), (7000, 4000)])
     gate = ask(places.GateLine(GRID, hook), craft)
     assert [gate["rightward"], gate["leftward"]] == pytest.approx([AN_HOUR] * 2, rel=0.08)
+    with_a_speck = shapely.LineString([(0, 0), (1e-320, 0), (14000, 9000)])
+    assert ask(places.GateLine(GRID, with_a_speck), craft)["rightward"] >= 0
     far = ask(places.GateLine(GRID, shapely.LineString([(-900, 0), (-900, 900)])), craft)
     assert (far["watched"], far["hours"], far["last_watched"]) == (0, 0, None)
 

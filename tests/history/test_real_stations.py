@@ -10,6 +10,7 @@ from datetime import date, timedelta
 from pathlib import Path
 
 import netCDF4
+import numpy as np
 import pytest
 from admin.commands import run
 from calls import Caller, eventually
@@ -187,6 +188,8 @@ def test_each_export_has_the_density_of_each_period(harbour, tmp_path):
     with netCDF4.Dataset(tmp_path / "days.nc") as file:
         assert file["density"][:].count(axis=(1, 2)).tolist() == [len(cells) // 2] * 2 + [0]
         assert "WGS 84" in file[file["density"].grid_mapping].crs_wkt
+        causes = np.array(file["margin_cause"].flag_meanings.split())[file["margin_cause"][:]]
+        assert causes[~file["density"][:].mask].tolist() == [its["margin_cause"] for its in cells]
 
 
 def test_a_bad_question_is_told_its_cause(harbour):

@@ -91,4 +91,5 @@ def _of_days(past: PastDensity, file: Path, file_format: str | None, as_json: bo
         said = f"Wrote {file} for {reply['from']} to {reply['to']} ({reply['time_zone']})."
         facts = {"file": str(file), "missing": reply["missing"]} | _ask.version_of(reply)
         click.echo(_ask.to_json(facts) if as_json else said)
+        _ask.explain_ranges(() if as_json else past.causes)
     _days.print_caveats(reply, err=as_json or str(file) == "-")

@@ -105,6 +105,7 @@ class Connector(aiohttp.TCPConnector):
         super().__init__(limit=0, ssl=own, resolver=_Resolver())
         self._cleared: dict[_Server, object] = {}
         """Those that were not retired, by what was known then."""
+        self._checking: dict[_Server, asyncio.Task[None]] = {}
         self._in_use: dict[asyncio.Transport, _Server] = {}
         self._asked_at = self._wait_until = -inf
         self._asking: asyncio.Task[None] | None = None
@@ -147,7 +148,7 @@ class Connector(aiohttp.TCPConnector):
                     self._keys += [its.public_key() for its in new]
 
     async def close(self, **options: Any) -> None:  # type: ignore[override]
-        for task in filter(None, (self._guarding, self._asking)):
+        for task in filter(None, (self._guarding, self._asking, *self._checking.values())):
             task.cancel()
             await asyncio.wait([task])
         await super().close(**options)
@@ -164,8 +165,15 @@ class Connector(aiohttp.TCPConnector):
                     transport.abort()
 
     async def _refuse_if_retired(self, server: _Server) -> None:
-        if not (known := self._retirements.known) or self._cleared.get(server) == known:
-            return
+        """A check outlasts a call that gives up, or no call on a long link would get past it."""
+        while (known := self._retirements.known) and self._cleared.get(server) != known:
+            if server not in self._checking:
+                check = self._checking[server] = asyncio.create_task(self._check(server, known))
+                check.add_done_callback(lambda _: self._checking.pop(server))
+                check.add_done_callback(lambda own: own.cancelled() or own.exception())  # Unheard.
+            await asyncio.shield(self._checking[server])
+
+    async def _check(self, server: _Server, known: object) -> None:
         origin, served = server[0], x509.load_der_x509_certificate(server[1])
         own = served if is_a_fleet(served.issuer) else await self._certificate_of(origin)
         if self._retirements.refuse(origin.host, served, own):

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import netCDF4
 import numpy as np
@@ -125,12 +125,20 @@ def _describe_margins(file: netCDF4.Dataset, known: Densities) -> None:
     for end, values in ("low", known.density_low), ("high", known.density_high):
         title = f"{end} end of the 95% margin of density"
         _field(file, f"density_{end}", title, "km-2", ())[:] = masked_invalid(values)
-    cause = _field(file, "margin_cause", "what widens a wide margin most", "", (), "i2")
+    add_causes(file, ())[:] = flags_of_causes(known)
+
+
+def add_causes(file: netCDF4.Dataset, leading: tuple[str, ...]) -> netCDF4.Variable:
+    cause = _field(file, "margin_cause", "what widens a wide margin most", "", leading, "i2")
     cause.delncattr("units")
     cause.flag_values = np.arange(len(REMEDIES) + 1, dtype="i2")
     cause.flag_meanings = " ".join([NARROW, *REMEDIES])
     cause.comment = "\n".join(f"{name}: {remedy}" for name, remedy in REMEDIES.items())
-    cause[:] = sum(flag * (known.margin_cause == name) for flag, name in enumerate(REMEDIES, 1))
+    return cause
+
+
+def flags_of_causes(known: Densities) -> Any:
+    return sum(flag * (known.margin_cause == name) for flag, name in enumerate(REMEDIES, 1))
 
 
 def _describe_patterns(file: netCDF4.Dataset, ids: list[str], source: Source) -> None:

@@ -53,6 +53,8 @@ class PastDensity:
             raise WakemapError(f"there is nothing to export: {self.reply['note']}")
         self.periods = [(p["from"], p["to"]) for p in self.reply.get("periods") or [self.reply]]
         self.box = gis.around(self.lon, self.lat)
+        self.causes: list[str | None] = []
+        """Of the margins of traffic, in the layers that were read."""
 
     def layers(self) -> Iterator[Layer]:
         cells = dict(zip(("west", "south", "east", "north"), self.box, strict=True))
@@ -60,6 +62,7 @@ class PastDensity:
         for first, last in self.periods:
             reply = self._operator.past_density(first, last, None, whole=self._whole, **cells)
             water = Densities.of((len(self.lat), len(self.lon)), [reply])
+            self.causes += water.margin_cause[water.density > 0].tolist()
             yield Layer(first, last, water, reply["missing"])
 
     def cells(self) -> Iterator[dict[str, Any]]:
@@ -69,11 +72,13 @@ class PastDensity:
             own = {"from": layer.first, "to": layer.last, "missing_rows": layer.missing_rows}
             for row, column in np.argwhere(layer.water.watched_s > 0).tolist():
                 figures = {name: getattr(layer.water, name).item(row, column) for name in _FIELDS}
-                yield {"lon": lon[column], "lat": lat[row], **figures, **own}
+                cause = {"margin_cause": layer.water.margin_cause[row, column] or gis.NARROW}
+                yield {"lon": lon[column], "lat": lat[row], **figures, **own, **cause}
 
     def write_csv(self, path: Path) -> None:
         with open(path, "w", newline="") as file:
-            table = csv.DictWriter(file, ["lon", "lat", "from", "to", *_FIELDS, "missing_rows"])
+            names = "lon", "lat", "from", "to", *_FIELDS, "missing_rows", "margin_cause"
+            table = csv.DictWriter(file, names)
             table.writeheader()
             table.writerows(self.cells())
 
@@ -92,6 +97,8 @@ class PastDensity:
     def write_netcdf(self, path: Path) -> None:
         import netCDF4  # An extra.
         import pyproj
+
+        from wakemap.export.netcdf import add_causes, flags_of_causes
 
         with netCDF4.Dataset(path, "w") as file:
             title, zone = "Density of vessels under way", self.reply["time_zone"]
@@ -115,7 +122,9 @@ class PastDensity:
                 )
                 grid.units = "s" if name == "watched_s" else "km-2"
                 grid.long_name, grid.grid_mapping = name.replace("_", " "), "crs"
+            causes = add_causes(file, ("time",))
             for number, layer in enumerate(self.layers()):
+                causes[number] = flags_of_causes(layer.water)
                 file["missing_rows"][number] = layer.missing_rows
                 for name in _FIELDS:
                     file[name][number] = np.ma.masked_invalid(getattr(layer.water, name))

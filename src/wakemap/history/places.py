@@ -141,7 +141,7 @@ class GateLine:
         size, corners = grid.square_m, shapely.get_coordinates(line) @ np.array([1, 1j])
         aside = (np.arange(-_PROBES, _PROBES) + 0.5) / _PROBES
         band, shift = abs(aside) < 0.5, np.sign(aside) / 2
-        legs = [(a, b, band, shift, 0 * aside) for a, b in pairwise(corners) if a != b]
+        legs = [(a, b, band, shift, 0 * aside) for a, b in pairwise(corners) if abs(b - a) > 1e-9]
         for end, (a, b, *_) in (corners[0], legs[0]), (corners[-1], legs[-1]):
             reach = size / 4 * (b - a) / abs(b - a)
             legs.append((end - reach, end + reach, 0 * aside, 0 * aside, band / 2))
