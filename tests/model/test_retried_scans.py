@@ -38,15 +38,17 @@ def test_late_scans_without_ids_or_a_watch_pay_for_no_second_twice(late_s, seed)
     assert model.totals(fine).cells[0] == pytest.approx(VESSELS * len(seconds), rel=0.03)
 
 
-def scattered(batches, saved, knowing):
+def scattered(batches, saved, knowing, feed=()):
     """A craft saves some, and is retired. The rest go to five others, of which so many have its
     body. Returns that body, their heads, and each one's pieces."""
     *_, base = map(model.Learner().fold, batches[:saved])
     learners = [model.Learner.resume(base if k < knowing else b"") for k in range(5)]
     heads, pieces = {}, defaultdict(list)
     takers = np.random.default_rng(0).integers(5, size=len(batches) - saved).tolist()
-    for taker, batch in zip(takers, batches[saved:], strict=True):
-        heads[taker] = learners[taker].fold(batch, model.Hint(scattered=True))
+    for number, (taker, batch) in enumerate(zip(takers, batches[saved:], strict=True)):
+        heads[taker] = learners[taker].fold(
+            batch, model.Hint(scattered=True, call=feed and (*feed, number))
+        )
         pieces[taker].append(learners[taker].piece())
     return base, heads, pieces
 
@@ -61,9 +63,9 @@ MERGES = {
 }
 
 
-def repeated(batches, saved, merge="pieces"):
+def repeated(batches, saved, merge="pieces", feed=()):
     knowing, parts = MERGES[merge]
-    merged = add(parts(*scattered(batches, saved, knowing)))
+    merged = add(parts(*scattered(batches, saved, knowing, feed)))
     assert model.measurements(merged) == sum(map(len, batches))
     return merged
 
@@ -118,6 +120,25 @@ def test_with_neither_a_watch_nor_a_history_each_row_stands_for_a_second(way, st
     true_s = VESSELS * (180 * WAYS[way]["every_s"] + 30)
     assert model.totals(merged).cells[0] == pytest.approx(true_s, rel=0.05)
     assert holds(model.Fuser().fuse({"craft": merged}).during("all"), VESSELS)
+
+
+@pytest.mark.parametrize("stated", [True, False])
+@pytest.mark.parametrize("has_history", [True, False])
+def test_calls_that_one_craft_gets_in_order_keep_their_own_pace(has_history, stated):
+    *_, base = map(model.Learner().fold, scans(30, stated=stated))
+    learner = model.Learner.resume(base * has_history)
+    for number, batch in enumerate([*scans(36, 10, stated=stated)][4:]):
+        fine = learner.fold(batch, model.Hint(scattered=True, call=(1, 1, number)))
+    true_s = VESSELS * (30 * has_history + 320)
+    assert model.totals(fine).cells[0] == pytest.approx(true_s, rel=0.05)
+
+
+@pytest.mark.parametrize("stated", [True, False])
+@pytest.mark.parametrize("way", WAYS)
+def test_scattered_calls_of_which_some_follow_each_other_count_once(way, stated):
+    batches = list(scans(120 if "five" in way else 45, stated=stated, **WAYS[way]))
+    merged = repeated(batches, 2 * len(batches) // 3, feed=(1, 1))
+    assert listed(merged) == pytest.approx([VESSELS] * 2, rel=0.05)
 
 
 def test_their_false_returns_are_no_vessels():

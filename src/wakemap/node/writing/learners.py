@@ -146,7 +146,10 @@ class Learners:
             head, hint = self._head, self._hint(home(self._craft.me), fold.body, generation)
             fine = self._fold_own(fold.fine, batch, hint, anew, BatchId.of(fold))
         else:  # A retired craft's call in doubt.
-            head, hint = self._retired, model.Hint(scattered=True, generation=generation)
+            head, hint = (
+                self._retired,
+                model.Hint(generation=generation, scattered=True, call=fold.call),
+            )
             fine = head.fold(fold.fine, batch, hint, anew)
         body = self._publish(fold, fine)
         if piece == fold.fine:  # The head has nothing else.
