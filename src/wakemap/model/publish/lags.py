@@ -86,6 +86,8 @@ class Lags(msgspec.Struct):
     """The same of two before it. The first is as old as may be, up to twice _EARLIER_S."""
     raw_t: float = -1.0
     """The last batch's own time."""
+    was_on_clock: bool = True
+    """Whether the craft's clock read the same."""
     misdated: Move | None = None
     """What it has shown of its caller's earlier ones."""
     trailing: Trial | None = None
@@ -106,6 +108,9 @@ class Lags(msgspec.Struct):
         """What to add to a batch's times, `t`."""
         first_t, last_t, known_t = float(t.min()), float(t.max()), max(own.now, fleet.fleet_t)
         was_t, self.raw_t = self.raw_t, last_t
+        # Its sensor's clock has stepped onto the craft's, which has not moved with it.
+        is_on_clock = abs(last_t - (clock or batch.arrived_t)) < settings.THIN_S
+        joins, self.was_on_clock = clock and is_on_clock and not self.was_on_clock, is_on_clock
         confirmed = clock > 0 and (own.on_time or abs(fleet.fleet_t - clock) < settings.GAP_S)
         present_t, other_t = (clock, clock) if confirmed else (own.last_t, known_t)
 
@@ -135,7 +140,7 @@ class Lags(msgspec.Struct):
             lag_s = clock - last_t if confirmed else known_t + usual_s - first_t
             return self._adopt(Move(first_t, last_t, lag_s), own.now)
         right_t = clock if confirmed else fleet.fleet_t
-        if is_filed(batch) or abs(last_t - right_t) < settings.THIN_S:
+        if is_filed(batch) or joins or abs(last_t - right_t) < settings.THIN_S:
             return 0
         if move := self._shown(batch, t, own, clock * confirmed, fleet):
             if own.leapt_by(move.by_s) and not confirmed:  # The clock has been put right.

@@ -2,7 +2,8 @@
 
 A watch goes into the stay that it continues, and else begins one. When there are too many, the two
 merge whose merging changes the exposure least: in all, recently and now. Squares of AIS are bounded
-one by one. Only if there are too many with one stay each do the oldest become discs.
+one by one. Only if there are too many with one stay each do the oldest become discs, the
+outermost first.
 """
 
 import msgspec
@@ -141,7 +142,9 @@ class Kept(msgspec.Struct):
         self._thin_squares()
         table, radius = self.table, SQUARE_M / np.sqrt(np.pi)
         squares = np.flatnonzero(table["shape"] == BOX)
-        oldest = squares[table["end"][squares].argsort(kind="stable")][:-_MOST_SQUARES]
+        z = table["x"][squares] + 1j * table["y"][squares]
+        nearness = -abs(z - z.sum() / max(len(z), 1))
+        oldest = squares[np.lexsort((nearness, table["end"][squares]))][:-_MOST_SQUARES]
         table[["shape", "mark", "rx", "ry"]][oldest] = DISC, 0, radius, radius
         if len(oldest) > settings.MOST_STAYS:
             self.slots = np.delete(self._all_slots(), oldest, axis=0)
@@ -232,9 +235,13 @@ def _evenly(start: float, end: float) -> Floats:
 
 
 def _pooled(table: Table) -> Table:
-    """One stay for each source and large tile. Choosing among thousands would take seconds."""
+    """One stay for each source and large tile. Choosing among thousands would take seconds. Two
+    watches' pools must fit the table, or those of different places would be merged."""
     pools: dict[tuple[float, ...], tuple[float, ...]] = {}
-    tiles = stays.tiles_of(table["x"], table["y"], _POOL_M)
+    for side_m in _POOL_M * 2.0 ** np.arange(6):
+        tiles = stays.tiles_of(table["x"], table["y"], side_m)
+        if 2 * len(np.unique(tiles)) <= settings.MOST_STAYS:
+            break
     for tile, stay in zip(tiles.tolist(), table.tolist(), strict=True):
         key = tile, *stay[:3]
         pools[key] = _merged(pools[key], stay) if key in pools else stay
