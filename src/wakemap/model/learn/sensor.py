@@ -57,6 +57,8 @@ class Sensor(msgspec.Struct):
     """Their latest time, how many have had it, and how many had the one before."""
 
     hurried: bool = False
+    faulty_t: float = 0.0
+    """When it last followed too few of its rows."""
 
     def scan_times(self, batch: Batch) -> Floats:
         """Of rows without ids, before they are followed. It also judges how they are scanned."""
@@ -118,6 +120,8 @@ class Sensor(msgspec.Struct):
         self.hurried = bool(gaps_s.sum() < _HURRIED * self.turn_s * np.count_nonzero(gaps_s))
         excess = int(likely.sum()) - len(z) * self.followed_share
         self.followed_share += excess / (len(z) + _SENSOR_ROWS)
+        if self.followed_share < settings.MOSTLY_FOLLOWED:
+            self.faulty_t = float(rows[-1, 0])
         if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
             self.estimates[2], self.rows = interval_s, 0
         if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:

@@ -36,6 +36,11 @@ QUIET_BATCHES = 10_000
 """For about this long without vessels, a sensor is still known to give tracks."""
 SLOW_S = 10.0
 """A sensor that reports less often may see a vessel too few times to confirm it."""
+LONE_SHARE, FEW_LONE = 0.1, 3
+"""It has false plots if its ids that came once exceed this share of its others, and this number."""
+MOSTLY_FOLLOWED = 0.4
+"""With fewer of its rows on a track it is at fault as a whole. Its rows then get pieces of their
+own, which fall dormant once it is mended."""
 SLOW_NOISE = 0.15
 """m/s. What such a sensor's rows differ by beyond this is manoeuvres, so it moors no vessel."""
 JUMP_M, JUMP_SHARE, JUMP_M_S = 400.0, 0.7, 3.0
