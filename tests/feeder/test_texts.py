@@ -4,6 +4,7 @@ import os
 import select
 import subprocess
 from contextlib import closing
+from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
@@ -20,6 +21,7 @@ from wakemap.feeder.leftovers import Leftovers
 from wakemap.feeder.next_calls import Call
 from wakemap.readers import FileOptions
 from wakemap.readers.spool import Spool, State, note_decoded
+from wakemap.readers.streams import Streams
 
 QUIET = (framed("AITXT,01,01,25,AIS: no signal") + "\r\n").encode()
 
@@ -193,3 +195,21 @@ def test_a_pipe_exits_1_while_a_backlog_of_its_source_must_wait(feed, tmp_path, 
         print(lines([0], now).decode(), file=process.stdin, flush=True)
         until(craft.rows)
         assert finish(process, code=1)["waiting"] == 1
+
+
+@pytest.mark.parametrize("first", [300, 1900, 1997])
+@pytest.mark.parametrize("head", [HEADER, ""], ids=["with its header", "without"])
+def test_a_table_may_begin_again_at_any_row(tmp_path, head, first):
+    spool_of(tmp_path, text := table(range(2000), T), decoded=len(text))
+    assert to_decode(tmp_path, table(range(first, 2001), T, head)) == table([2000], T, "")
+
+
+def test_a_table_of_other_columns_is_not_searched_by_the_old_ones(tmp_path, monkeypatch):
+    spool_of(tmp_path, text := table(range(9), T), decoded=len(text))
+    monkeypatch.setattr(
+        Streams, "rows", rows := create_autospec(Streams.rows, side_effect=Streams.rows)
+    )
+    other = b"".join(b"A,%d,5,0,-4,53.8\n" % (T + n) for n in range(20_000))
+    assert to_decode(tmp_path, b"track,t,vx,vy,lon,lat\n" + other) is None
+    assert to_decode(tmp_path, other) is None
+    assert rows.call_count < 1000

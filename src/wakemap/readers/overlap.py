@@ -22,7 +22,7 @@ from wakemap.readers.options import FileOptions
 from wakemap.readers.reports import REPEATED, Skipped, SourceError
 from wakemap.readers.spool import BLOCK_BYTES, Spool, hashed
 
-_LEAST_BYTES, _MOST_PLACES, _MOST_BYTES = 16, 64, 1 << 22
+_LEAST_BYTES, _MOST_PLACES, _MOST_BYTES, _MOST_ROWS = 16, 64, 1 << 22, 300
 
 
 class Overlap(NamedTuple):
@@ -42,9 +42,9 @@ class NewText:
     def overlap(self, old: Spool, is_all: bool) -> Overlap:
         """The longest. But one that is still open goes first, unless the new text `is_all`."""
         head, record = piped.head_of(old), (old, old.read(0, old.size), old.hashes())
-        head *= not head.startswith(self._new.read(0, _LEAST_BYTES))  # Or it has its own.
-        at = self._first_row(head, 0, self._size)
-        found = [(self._compare(*record, 0, 0), 0)] if old.size and self._size else []
+        if (at := self._first_row(b"", 0, self._size)) == self._size:  # It may lack its header.
+            at = self._first_row(head, 0, self._size)
+        found = [(self._compare(*record, 0, 0), at)] if old.size and self._size else []
         for start in {*self._starts(*record, at)} if at < self._size else ():
             unproved = -start % BLOCK_BYTES * (len(old.state.opening) <= start < old.base)
             found.append((self._compare(*record, at, start), at + unproved))
@@ -59,13 +59,16 @@ class NewText:
     def _row_from(self, head: bytes, start: int, end: int) -> int:
         """The offset of the first line between these that gives a row, or else the end."""
         streams = piped.resumed("", self._options, skipped := Skipped(), head)
+        tried = 0
         with suppress(SourceError):
-            for part in self._new.parts(start, min(end, start + _MOST_BYTES)):
-                for line in part.splitlines(keepends=True):
-                    streams.rows("", None, line)
-                    if streams.times or streams.take_positions() or skipped.counts[REPEATED]:
-                        return start
-                    start += len(line)
+            parts = self._new.parts(start, min(end, start + _MOST_BYTES))
+            for line in (line for part in parts for line in part.splitlines(keepends=True)):
+                streams.rows("", None, line)
+                if streams.times or streams.take_positions() or skipped.counts[REPEATED]:
+                    return start
+                if (tried := tried + streams.is_table) > _MOST_ROWS:  # Each is slow to read.
+                    break
+                start += len(line)
         return end
 
     def _starts(self, old: Spool, kept: bytes, hashes: Keys, at: int) -> Iterator[int]:

@@ -57,10 +57,14 @@ class Streams:
         """Each host's last position that was taken, and when."""
 
     @property
+    def is_table(self) -> bool:
+        return bool(self._table and self._table.has_header)
+
+    @property
     def slack_s(self) -> tuple[float, float]:
         """How far apart two copies of an AIS report may be dated: at rest, and under way. A table
         dates its own, and may round its places."""
-        if self._table and self._table.has_header:
+        if self.is_table:
             return 0.0, 0.0
         is_framed = time.monotonic() - self.framed_s < _FRAMED_S
         return mavlink.SAME_REPORT_S * is_framed, _LISTED_S
@@ -166,7 +170,7 @@ class Streams:
         if frames.has_header:
             self.heard_s = self.framed_s = framed_s = time.monotonic()
         self._frames[origin] = frames, framed_s
-        if time.monotonic() - framed_s < _FRAMED_S and not (self._table and self._table.has_header):
+        if time.monotonic() - framed_s < _FRAMED_S and not self.is_table:
             text = list(filter(nmea.SENTENCE.search, text))  # Frames are no damaged lines.
         return found + text
 
