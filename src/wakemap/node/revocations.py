@@ -4,6 +4,7 @@ A restore of those must not let a stolen craft or a dropped key back in, nor und
 takes nothing else from this copy, since all else in a roster belongs with the data of its time.
 
 A second file says whether this machine has known of all discards, and when it heard of the last.
+It also says how many members the fleet has had, so that a roll call leaves none out.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import DecodeError, msgpack
 
@@ -27,7 +29,12 @@ log = logging.getLogger(__name__)
 
 IMAGE = "restored.image"
 """Marks a data folder that may have been put back together with all of its machine."""
-_Memory = tuple[bool | None, Hearing]
+
+
+class _Memory(NamedTuple):
+    may_have_forgotten: bool | None
+    hearing: Hearing
+    listed: int = 0
 
 
 class Revocations:
@@ -37,7 +44,7 @@ class Revocations:
         self._writing, self._has_warned = asyncio.Lock(), False
         self.may_have_forgotten: bool | None = None
         """A discard. None if this machine has not run the craft."""
-        self.hearing = Hearing()
+        self.hearing, self.listed = Hearing(), 0
         try:
             self._path = credentials.state_folder() / f"revoked/{bundle.fleet}-{bundle.craft}"
             credentials.make_private_folder(self._path.parent)
@@ -54,11 +61,11 @@ class Revocations:
             ) from error
         with suppress(OSError, DecodeError):
             memory = msgpack.decode(self._memory_path.read_bytes(), type=_Memory)
-            self.may_have_forgotten, self.hearing = memory
+            self.may_have_forgotten, self.hearing, self.listed = memory
         self._kept_memory = self._memory()
 
     def _memory(self) -> bytes:
-        return msgpack.encode((self.may_have_forgotten, self.hearing))
+        return msgpack.encode((self.may_have_forgotten, self.hearing, self.listed))
 
     def heed_mark(self, data: Path) -> None:
         """An image has put this machine's memory back too."""
@@ -67,6 +74,7 @@ class Revocations:
 
     def trust_bundle(self, data: Path) -> None:
         """For one that the fleet's folder has just written, so that it has every discard."""
+        self.listed = 0
         self._replace_mark(data, may_have_forgotten=False)
 
     def _replace_mark(self, data: Path, may_have_forgotten: bool) -> None:
@@ -110,6 +118,7 @@ class Revocations:
         return not self._is_news(held()) or await asyncio.shield(write())
 
     def _is_news(self, held: SignedRoster) -> bool:
+        self.listed = max(self.listed, len(held.roster.names))
         return self._has_revoked(held) or self._memory() != self._kept_memory
 
     def _has_revoked(self, held: SignedRoster) -> bool:

@@ -279,6 +279,7 @@ async def _serve(options: Options, bundle: Bundle, store: PlacedStore) -> bool:
         None if options.machine else kernel.BOOT,
         copied=store.is_copy,
         may_have_forgotten=revocations.may_have_forgotten,
+        listed=revocations.listed,
         newest_format=options.release.format,
         radio_kbit=kbit,
         duty=duty,

@@ -198,7 +198,9 @@ class Fleet:
         self.checker.retired |= crafts
         self.checker.bad_disks += stolen and any(host.me in crafts for host in self.hosts)
         handing_over = self.roster.handing_over - crafts | (set() if stolen else crafts)
-        self._change_roster(retired=self.roster.retired | {craft}, handing_over=handing_over)
+        lost = self.roster.stolen.union(crafts if stolen else ())
+        retired = self.roster.retired | {craft}
+        self._change_roster(retired=retired, handing_over=handing_over, stolen=lost)
         self.announce_roster(told)
 
     def discard(self, craft: int) -> None:
