@@ -143,3 +143,25 @@ def test_what_both_formats_compare_or_sum_up_has_the_bytes_of_format_8():
     (head,) = fleet.origin.craft.face.summaries.values()
     ((_, (link,), *_), *_) = msgpack.decode(toy.CODEC.whole(head).data)
     assert (len(link), LAST.hex()) == (9, "94c0c090c0")
+
+
+@LINKS
+def test_a_station_gives_a_tally_to_three_craft(in_range):
+    fleet = Days(in_range)
+    fleet.announce_roster(station := fleet.add(is_station=True))
+    fleet.settle()
+    station.step(lambda core: core.tallies.keep(0, b"a day"))
+    assert fleet.clock.run_until(lambda: not station.craft.tallies.short(), 30)
+    assert sum(bool(host.disk.cold("d")) for host in fleet.hosts if host is not station) >= HEIRS
+
+
+def test_a_day_is_not_lost_with_the_shelf_while_its_save_waits():
+    fleet = Days()
+    fleet.sail(then_s=20)
+    fleet.network.drops = lambda source, target, message: isinstance(
+        message, wire.Append | wire.Keep
+    )
+    fleet.sensors[0].submit()
+    fleet.clock.run(3)
+    fleet.origin.disk.shelf, fleet.network.drops = {}, None
+    fleet.check()

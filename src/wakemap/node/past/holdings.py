@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 from operator import itemgetter
@@ -16,6 +17,7 @@ from wakemap.replication import craft_of, owner
 from wakemap.roster import FORMAT
 
 _RETRY_S = 1.0
+_Found = tuple[Position, Position, Callable[[], bytes | None]]
 
 log = logging.getLogger(__name__)
 
@@ -29,21 +31,15 @@ class Holdings:
         restored: asyncio.Event,
     ) -> None:
         """`records` are the ledger's as this boot found them. The recorder is being `restored`."""
-        self.me, self.is_station, self._restored = (
-            driver.craft.me,
-            driver.craft.is_station,
-            restored,
-        )
+        self.me, self.is_station = driver.craft.me, driver.craft.is_station
+        self._restored = restored
         self._driver, self._craft, self._recorder = driver, driver.craft, recorder
         self._bounds: dict[bytes, tuple[Position, Position]] = {}
         self._unmoved = {k: v for k, v in records.items() if k.startswith("tally/") and k != OPEN}
 
     def held(self, first: Position, last: Position) -> Iterator[bytes]:
         """Those of one craft that reach into that span, in the order of their last positions."""
-        craft, found = (
-            owner(first[0]),
-            list[tuple[Position, Position, Callable[[], bytes | None]]](),
-        )
+        craft, found = owner(first[0]), list[_Found]()
         for name in self._craft.tallies():
             if craft_of(name) == craft and (bounds := self._bounds_of(name)):
                 found.append((*bounds, partial(self._craft.tally, name)))
@@ -101,7 +97,7 @@ class Holdings:
                     core.io.when_durable((done := asyncio.Event()).set)
                 await done.wait()
                 return (folder / NAME).unlink()
-            except OSError as error:
+            except (OSError, sqlite3.Error) as error:
                 log.warning("cannot take its past days from %s (%s); trying on", NAME, error)
                 await asyncio.sleep(60 * _RETRY_S)
 

@@ -89,18 +89,16 @@ class Tallies(Part):
 
     def names(self) -> list[bytes]:
         """Of those that have only saved batches."""
-        unsaved = self._unsaved()
+        unsaved = {*self._saves.unsaved()}
         return [name for name in self._cold.tallies if name not in unsaved]
 
     def drafts(self) -> Iterator[tuple[int, bytes]]:
         """Likewise, each with its craft."""
         for stream, held in self._ledger.held.items():
-            if draft := held.draft if self._saves.is_published(stream) else held.base_draft:
+            found = (held.head, held.draft), (held.base, held.base_draft)
+            counted = (draft for head, draft in found if head and self._replica.knows(head))
+            if draft := next(counted, b""):
                 yield owner(stream), draft
-
-    def _unsaved(self) -> set[bytes]:
-        tails = (its for s, its in self._saves.tails.items() if not self._saves.is_published(s))
-        return {name for tail in tails for name in tail.held.pieces}
 
     def keep(self, craft: int, tally: bytes) -> None:
         self._cold.put(tally_name(craft, tally), tally)
@@ -136,7 +134,7 @@ class Tallies(Part):
             self._doubt(self._members.me)
 
     def _doubt(self, craft: int) -> None:
-        ledger, unsaved = self._ledger, self._unsaved()
+        ledger, unsaved = self._ledger, {*self._saves.unsaved()}
         streams = {held.head.stream for held in ledger.of(craft) if held.draft}
         if not streams <= ledger.state.doubted:
             ledger.put_state(replace(ledger.state, doubted=ledger.state.doubted | streams))
@@ -156,7 +154,9 @@ class Tallies(Part):
         for craft in sorted(crafts & (calling | self._retired)):
             self._doubt(craft)
         is_alone = members.roster.format < SHARED_FROM
-        if ledger.state.keeps_its_draft_alone != is_alone and any(self.drafts()):
+        if ledger.state.keeps_its_draft_alone != is_alone and any(
+            its.draft for its in ledger.held.values()
+        ):
             ledger.put_state(replace(ledger.state, keeps_its_draft_alone=is_alone))
             if not is_alone:
                 self._doubt(members.me)
@@ -176,7 +176,7 @@ class Tallies(Part):
         self._sealed &= {held.head.name for held in ledger.held.values()}
         for stream in sorted(ledger.state.doubted & ledger.held.keys()):
             held, craft = ledger.held[stream], owner(stream)
-            if craft in calling or not self._saves.is_published(stream):
+            if craft in calling or not self._replica.knows(held.head):
                 left.add(stream)
             elif held.draft and held.head.name not in self._sealed:
                 ledger.seal(craft, held.draft)
@@ -221,7 +221,7 @@ class Tallies(Part):
         self._retry_at = now + _REVIEW_EVERY_S
         if now < self._air_at or self._peers.air_load >= self._limits.full_air:
             return
-        keepers, unsaved = {*self._placement.keepers(members.me)}, self._unsaved()
+        keepers, unsaved = {*self._placement.keepers(members.me)}, {*self._saves.unsaved()}
         due = (n for n in self._short if n not in unsaved and keepers - self._holders[n].others)
         names = [*islice((name for name in due if name not in self._lost), _NAMES_AT_ONCE)]
         told = [*islice(self._untold, _NAMES_AT_ONCE)]

@@ -8,7 +8,7 @@ Each move also puts a random *stamp* on the shelf. A shelf that lacks the last s
 or an older copy, so nothing that was known of its contents holds.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial
 
 from wakemap.replication.effects import SHELF, Effects
@@ -73,12 +73,14 @@ class Shelving:
         else:
             self._io.write(SHELF + _key(name, serial).hex(), b"")
 
-    def move_if_due(self, then: Callable[[bool], None]) -> None:
+    def move_if_due(self, then: Callable[[bool], None], staying: Iterable[bytes]) -> None:
         """`then` is told, in the commit that ends the move, whether the shelf was intact."""
         if self._added_bytes <= self._most_bytes or self._is_moving:
             return
         self._is_moving, self._added_bytes = True, 0
         moved, stamp = dict(self._recent), STAMPS + self._io.random.randbytes(8)
+        for name in staying:
+            moved.pop(name, None)
         for name, (serial, data) in moved.items():
             self._io.write(SHELF + _key(name, serial).hex(), data)
         self._io.write(SHELF + stamp.hex(), STAMPS)
