@@ -24,6 +24,7 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [claims-of-pipes](claims-of-pipes.patch) | 26fb7fe4 | [receipts-of-pipes](../receipts-of-pipes.md) |
 | [clients-among-patrols](clients-among-patrols.patch) | 90056d54 | [checking-from-outside](../checking-from-outside.md) |
 | [copied-backlogs-by-time](copied-backlogs-by-time.patch) | 6fcd8d1e | [a-restored-backlog-counts-again](../bugs/a-restored-backlog-counts-again.md) |
+| [copies-on-slow-radios](copies-on-slow-radios.patch) | 390b8325 | [copies-answer-on-slow-radios](../bugs/copies-answer-on-slow-radios.md) |
 | [crossings-in-the-seating](crossings-in-the-seating.patch) | 90056d54 | [crossing-ferries](../crossing-ferries.md) |
 | [date-each-boot](date-each-boot.patch) | 90056d54 | [discarded-rows-that-stay](../discarded-rows-that-stay.md) |
 | [early-rows-lose-the-choice](early-rows-lose-the-choice.patch) | 781baeae | [radar-counts-too-few](../bugs/radar-counts-too-few.md) |
