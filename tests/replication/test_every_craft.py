@@ -8,7 +8,7 @@ from wakemap.replication import HEIRS
 
 
 def saved_apart():
-    """The origin has saved a batch with two keepers, out of the others' reach. All three are off."""
+    """The origin has saved with two keepers, out of the others' reach. All three are off."""
     s = Script(7)
     s.partition(apart := [s.origin, *s.keepers[:2]])
     s.fresh()

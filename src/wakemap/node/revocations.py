@@ -44,7 +44,7 @@ class Revocations:
         self._writing, self._has_warned = asyncio.Lock(), False
         self.may_have_forgotten: bool | None = None
         """A discard. None if this machine has not run the craft."""
-        self.hearing, self.listed = Hearing(), 0
+        self.hearing, self.listed = Hearing(), len(bundle.open_roster(bundle.roster).names)
         try:
             self._path = credentials.state_folder() / f"revoked/{bundle.fleet}-{bundle.craft}"
             credentials.make_private_folder(self._path.parent)
