@@ -122,6 +122,8 @@ def test_an_old_folder_revives_no_key_that_an_early_release_dropped(tmp_path, si
 def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(changed, monkeypatch):
     fleet, old = changed
     held, kept = codec_of(old.open_roster).read_roster(fleet.signed_roster()), Revocations(old)
+    kept.listed = len(held.roster.names)
+    kept.keep(codec_of(old.open_roster).read_roster(old.roster))  # So only the roster is due.
     tries, has_gone_on, has_written = [], threading.Event(), threading.Event()
 
     def write(*_):
@@ -140,6 +142,14 @@ def test_a_write_that_hangs_stops_nothing_else_and_one_that_fails_is_repeated(ch
     monkeypatch.setattr(credentials, "write_private", write)
     asyncio.run(scenario())
     assert tries == [True, True]
+
+
+def test_a_machine_remembers_how_many_members_its_fleet_has_had(changed):
+    fleet, old = changed
+    held = codec_of(old.open_roster).read_roster(fleet.signed_roster())
+    assert Revocations(old).listed < len(held.roster.names)
+    asyncio.run(Revocations(old).keep_aside(lambda: held))
+    assert Revocations(old).listed == len(held.roster.names)
 
 
 def test_a_copy_that_is_damaged_or_fails_later_stops_no_craft(changed, state, caplog):

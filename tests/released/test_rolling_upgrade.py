@@ -148,6 +148,8 @@ def test_the_days_that_lay_on_one_disk_get_their_keepers(tmp_path):
         rolling.upgrade_in_turn(1, 2)
         tokens += send(fleet, 1, day=2, after_s=900), send(fleet, 1, day=3)
         assert as_sent(whole(fleet, token=",".join(tokens)), 0.25, 0.25, 0.5, 0.25)
+        refused = run("retire", tmp_path, members[0].name, "--api", members[1].api)
+        assert (refused.exit_code, "hands over no past days" in refused.output) == (1, True)
         rolling.upgrade_in_turn(0, 3, 4, 5, STATION)
         upgrade = "upgrade", tmp_path, "--api", members[0].api
         eventually(lambda: "now writes format" in run(*upgrade).output)

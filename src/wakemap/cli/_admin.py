@@ -103,6 +103,7 @@ def retire(folder: Path, names: tuple[str, ...], stolen: bool, apis: tuple[str, 
     with _changing(folder, apis) as authority:
         crafts = {authority.find(name): name for name in names}
         authority.refuse_trial("retire")
+        upgrading.check_hands_over(authority, () if stolen else crafts)
         for craft in crafts:
             authority.retire(craft)
         if stolen:
