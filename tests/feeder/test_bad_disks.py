@@ -5,6 +5,7 @@ import errno
 import os
 import random
 import shutil
+import time
 from contextlib import closing
 
 import pytest
@@ -147,6 +148,22 @@ def test_a_killed_files_calls_are_in_its_ledger_and_in_no_log_beside_it(feed, tm
 def test_a_damaged_ledger_of_files_stops_no_live_feed(tmp_path):
     (tmp_path / "feed-ours.sqlite").write_bytes(b"noise" * 1000)
     assert "feed-ours.sqlite cannot be read" in inherited(tmp_path)[1]
+
+
+def test_a_backlog_from_before_a_reboot_is_dated_by_the_clock_as_it_goes_out(tmp_path, monkeypatch):
+    boot, now_s, now_t = stamp()
+    with closing(Backlog.new(tmp_path, LABEL)) as backlog:
+        for early_s in 7, 0:
+            backlog.spool(Entry((boot + 1, 50 - early_s, now_t - now_s - 9 - early_s), [row(0)]))
+    for heir in Backlog.left_to(tmp_path, LABEL, {}):
+        with closing(heir):
+            heir.resume()
+            stamps = [(boot, at_s, now_t) for at_s, _ in asyncio.run(heir.read())]
+            parcels = [Parcel("", {"t": [T], "age_s": [0], "heard": its}) for its in stamps]
+            heir.plan(parcels, [])
+    monkeypatch.setattr(time, "time", lambda: now_t + 1e8)
+    ages_s = [parcel.to_send()["age_s"][0] - 1e8 - now_s for parcel in parcels]
+    assert ages_s == pytest.approx([16, 9], abs=0.01)
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])

@@ -27,6 +27,7 @@ import numpy as np
 from wakemap.area import Area
 from wakemap.batch import Batch
 from wakemap.client import Unavailable
+from wakemap.client._arrays import older
 from wakemap.credentials import sync, write_private
 from wakemap.errors import WakemapError
 from wakemap.feeder import migrate, salvage, wal
@@ -34,7 +35,7 @@ from wakemap.feeder.ages import BOOT, Stamp, age_s, stamp, uptime_s
 from wakemap.feeder.next_calls import Call, Calls
 from wakemap.feeder.outbox import Outbox, Statement, explained
 from wakemap.feeder.ownership import Span
-from wakemap.feeder.parcel import GUESSED_S, Parcel, encoded, packed, unpacked
+from wakemap.feeder.parcel import Parcel, encoded, packed, unpacked
 from wakemap.identity import Identity
 from wakemap.readers.spool import note_decoded
 
@@ -147,8 +148,8 @@ class Backlog(Outbox):
         """Rows in its spool that are in no batch or span yet."""
         self._kept: dict[Span, tuple[int, int]] = {}
         """The id of each, and the number of squares that it is stored with."""
-        self._boot, self._shift_s = BOOT, 0.0
-        """Of its run; and from the uptime of that boot to that of this one."""
+        self._last, self._shift_s = stamp(), 0.0
+        """When its run last heard anything; and from the uptime of that boot to this one's."""
 
     @classmethod
     def new(cls, folder: Path, label: Label) -> Self:
@@ -367,7 +368,7 @@ class Backlog(Outbox):
             self.unread, stamps = self.unread + len(entry.rows), [entry.heard]
         now = stamp()
         last = max(stamps or [ended for ended, *_ in kept.values()], default=now)
-        self._boot, self._shift_s = last[0], now[1] - age_s(last, now) - last[1]
+        self._last, self._shift_s = last, now[1] - age_s(last, now) - last[1]
         for number, (ended, lasted_s, steps, columns, *fields) in kept.items():
             until_s, squares = ended[1] + self._shift_s, set(np.cumsum(steps).tolist())
             span = Span(until_s - lasted_s, until_s, squares, Batch.joined([columns]), *fields)
@@ -403,7 +404,9 @@ class Backlog(Outbox):
             parcel.body["generation"] = known[-1] if known else None
             fed = [its for at_s, its, _ in crafts if at_s <= began_s]
             parcel.body["measured_for"] = fed[-1] if fed else None
-            parcel.body |= {"waited_s": GUESSED_S} if known and self._boot != BOOT else {}
+            if self._last[0] != BOOT:  # The wall clock dates it, and may yet be set.
+                early_s = self._last[1] + self._shift_s - parcel.body["heard"][1]
+                parcel.body = older(parcel.body, max(early_s, 0)) | {"heard": self._last}
         before, self._planned = self._kept, self._read
         self._kept = {
             span: (before[span][0] if span in before else secrets.randbits(62), len(span.squares))
@@ -418,7 +421,9 @@ class Backlog(Outbox):
         self.queue(*step, ("DELETE FROM spool WHERE id <= ?", (self._read,)))
 
     def _packed(self, span: Span) -> bytes:
-        ended = self._boot, span.until_s - self._shift_s, stamp(uptime_s() - span.until_s)[2]
+        (boot, last_s, last_t), until_s = self._last, span.until_s - self._shift_s
+        wall_t = stamp(uptime_s() - until_s)[2] if boot == BOOT else last_t + until_s - last_s
+        ended = boot, until_s, wall_t
         steps, lasted_s = np.diff(sorted(span.squares), prepend=0), span.until_s - span.from_s
         return packed((ended, lasted_s, steps, span.rows.columns(), span.seconds, span.t))
 

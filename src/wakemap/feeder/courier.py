@@ -17,6 +17,9 @@ from typing import Any, Self
 
 from wakemap.batch import MAX_ROWS
 from wakemap.client import AsyncSensor, Attempt, ClientError, Receipt, repeat
+from wakemap.client._http import encode
+from wakemap.client._sensor import _Body
+from wakemap.feeder.ages import BOOT
 from wakemap.feeder.fleet import Fleet
 from wakemap.feeder.next_calls import Call
 from wakemap.feeder.outbox import Outbox
@@ -65,8 +68,21 @@ async def _open(*_: object) -> None:
     pass
 
 
+class _Remade(_Body):
+    def __init__(self, make: Callable[[], dict[str, Any]]) -> None:
+        self._make = make
+
+    def now(self) -> bytes:
+        return encode(self._make())
+
+
 class _GatedSensor(AsyncSensor):
     gate: Callable[[], Awaitable[Attempt | str | None]]
+
+    def offer(self, parcel: Parcel, body: Callable[[], dict[str, Any]]) -> Awaitable[Receipt]:
+        """One from before a reboot is made anew for each call, since the clock may yet be set."""
+        is_old = parcel.body.get("heard", [BOOT])[0] != BOOT
+        return self._enqueue(_Remade(body), parcel) if is_old else self.submit(body(), parcel)
 
     async def _call(self, *arguments: Any) -> Attempt:  # type: ignore[override]
         if isinstance(said := await self.gate(), Attempt):
@@ -80,7 +96,7 @@ class _GatedSensor(AsyncSensor):
 class _Lane:
     """The way from one outbox to one craft. No other outbox makes calls on its feeds."""
 
-    sensor: AsyncSensor
+    sensor: _GatedSensor
     moved_s: float = 0.0
     """When a batch was last settled, or found none before it but those in doubt."""
     rejection: str = ""
@@ -197,7 +213,7 @@ class Courier:
             )
             if not lane.rejection and lane.sensor.unsettled == lane.sensor.in_doubt:
                 lane.moved_s = time.monotonic()
-            receipt = await lane.sensor.submit(self._body(outbox, parcel), parcel)
+            receipt = await lane.sensor.offer(parcel, partial(self._body, outbox, parcel))
         if receipt.status == 413:
             self._most_rows = min(self._most_rows, (len(parcel) + 1) // 2) or 1
         if receipt.state in ("saved", "unknown"):

@@ -1,4 +1,4 @@
-# Six faults of feeders and sensors
+# Seven faults of feeders and sensors
 
 Two independent models that tested the clients and feeders found them.
 
@@ -9,6 +9,7 @@ Two independent models that tested the clients and feeders found them.
 | A serial port that was busy for a moment was never read again: 92 of 743 reports were saved | That error ended the source, and the feeder then waited for its backlog | It says who has the port, and tries again each second | `readers/test_ports.py` |
 | A radar at the wrong `--baud` halved a lane that another radar watched | Noise counted as a sign that it ran | Only a sentence, a frame or a table's line does | `readers/test_ports.py` |
 | A live feeder never reached a fleet that was made anew, though its `ca.pem` had been replaced | It read the authorities once | It reads the file again when a certificate fails, and adds those with a new key | `admin/test_trust.py` |
+| After a boot without a battery, all 501 rows of yesterday's backlog were dated today | Its age was worked out once, ten seconds before the clock was set | A batch from an earlier boot keeps that boot's stamp, and its age is worked out for each call | `feeder/test_bad_disks.py` |
 | At a craft with `--max-rows 100`, `Sensor.send` called all 400 rows invalid | It always cut at 200 | It halves a batch that is too large, and keeps that size | `client/test_handing_over.py` |
 
-**Left.** `Sensor.submit` cuts its batches before any craft has answered, so it knows a smaller size only after a `send`.
+**Left.** A backlog that is saved before the clock is set is still misdated. `Sensor.submit` cuts its batches before any craft has answered, so it knows a smaller size only after a `send`.
