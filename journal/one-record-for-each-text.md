@@ -44,6 +44,15 @@ One file for all feeders of a folder would lose rows. Two that hear the same AIS
 No text turns live before a row shows that it should, or before its receiver has talked for 5 s. That would have left a silent pipe's backlog unsent, so a relay without a source runs while such a pipe is silent.
 Where the live decoder falls back on the machine's clock, the text is also read with a log's clock, and that decides.
 
+## Four faults of the first form
+
+An independent model found the first three within minutes, and a second reading the last.
+
+- A spool of 0.9.0 has neither its first block nor hashes. Comparing nothing found no difference, so it swallowed every shorter text. What was let go of now proves nothing, unless the old end also lies at exactly its old offset.
+- A recording's refused start counted as read, so its `unsent-*.txt` was passed over when it was piped. The spool now notes that part, and a row after it must be proved.
+- `--as-new` switched off the comparison with earlier runs, and an autopilot's list counted at each restart. Only `--again` does now.
+- A table that began again with its header and its last rows was proved without any header, and so not at all.
+
 ## Costs
 
 | What | 0.9.0 | Now |

@@ -93,10 +93,12 @@ def polled(t, vessels):
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("ending", ["terminate", "kill"])
-def test_a_polled_list_counts_once_and_is_live_after_a_restart(feed, craft, now, ending):
+@pytest.mark.parametrize(
+    ("ending", "options"), [("terminate", []), ("kill", []), ("kill", ["--as-new"])]
+)
+def test_a_polled_list_counts_once_and_is_live_after_a_restart(feed, craft, now, ending, options):
     for run, vessels in enumerate([range(19), [*range(0, 19, 2), 19, 20]]):
-        process = feed("-", craft, stdin=subprocess.PIPE)
+        process = feed("-", craft, *options, stdin=subprocess.PIPE)
         print(HEADER + polled(now, vessels).decode(), file=process.stdin, flush=True)
         says(process, "Ctrl-C")
         until(lambda run=run: len(craft.rows()) >= 19 + 2 * run)

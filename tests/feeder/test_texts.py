@@ -123,13 +123,11 @@ def test_a_record_outlasts_many_other_pipes(tmp_path):
     assert to_decode(tmp_path, text) == b""
 
 
-def test_a_spool_of_0_9_0_is_known_by_its_end(tmp_path):
-    text = lines(range(900), T)
+def spool_of_0_9_0(tmp_path, text):
     (folder := tmp_path / "pipe-0").mkdir()
     (folder / f"{len(text) - 4096}.raw").write_bytes(text[-4096:])
     note_decoded(folder, len(text))
     Spool(folder, State("", ["a"], is_live=True, fleet="ours")).close()
-    assert to_decode(tmp_path, text + lines([900], T)) == lines([900], T)
 
 
 @pytest.mark.parametrize("cut", [3, 40])
@@ -213,3 +211,21 @@ def test_a_table_of_other_columns_is_not_searched_by_the_old_ones(tmp_path, monk
     assert to_decode(tmp_path, b"track,t,vx,vy,lon,lat\n" + other) is None
     assert to_decode(tmp_path, other) is None
     assert rows.call_count < 1000
+
+
+@pytest.mark.parametrize("spell", [0, 200])
+def test_what_0_9_0_has_let_go_of_stands_for_no_other_text(tmp_path, spell):
+    text = lines(range(900), T) + QUIET * spell
+    spool_of_0_9_0(tmp_path, text)
+    for other in table(range(50), T), lines(range(1000, 1100), T) + QUIET * spell:
+        assert to_decode(tmp_path, other, [500]) is None
+        assert to_decode(tmp_path, other) is None
+    assert to_decode(tmp_path, text + lines([900], T)) == lines([900], T)
+
+
+def test_a_start_that_was_refused_is_not_passed_over_by_itself(tmp_path):
+    start, text = lines(range(300), T), lines(range(900), T)
+    with closing(Spool(spool_of(tmp_path, text, decoded=len(text)).folder)) as old:
+        old.note(refused=len(start))
+    assert to_decode(tmp_path, start, [500]) is None
+    assert to_decode(tmp_path, text + lines([900], T), [500]) == lines([900], T)

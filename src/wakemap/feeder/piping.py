@@ -246,6 +246,7 @@ class Piping:
     def _end_recording(self, end: int) -> bool:
         self._feed_last(end)
         if self.problem:
+            self._spool.note(refused=end)
             self._say(f"The pipe is live from here on, but its start is not saved: {self.problem}")
         (self._spool.folder / "part").unlink(missing_ok=True)
         self._leftovers.make_live(self._spool, end)

@@ -62,10 +62,12 @@ class Relay:
         tally: Tally,
         folder: Path,
         range_m: float | None,
-        sends_all: bool = False,
+        as_new: bool = False,
+        again: bool = False,
     ) -> None:
-        """If it `sends_all`, it does not ask whether old rows were fed before."""
-        self._sends_all = sends_all
+        """With `as_new`, it does not ask whether old rows were fed before. With `again`, it also
+        sends those that its source has given before."""
+        self._sends_all, self._again = as_new or again, again
         self._http, self._target, self._source, self._tally = http, target, source, tally
         self._folder = folder
         source.detach()
@@ -94,7 +96,7 @@ class Relay:
         async with AsyncExitStack() as held:
             self._beginning = [partial(held.enter_async_context, receiving)]
             self._repeats = Repeats(self._folder, lasting(self._label.url), held)
-            if self._repeats:
+            if self._repeats and not self._again:
                 self._source.take_old_reports()
             for twin in range(_MOST_TWINS * self._source.is_pipe):
                 if lock := _locks.take(self._name(self._label), str(twin)):
@@ -190,7 +192,9 @@ class Relay:
         self._memo.name = self._name(self._label)
         await self._remember()
         self._turns, skipped = {}, self._source.skipped
-        self._sieve = Sieve(fleet, self._own, skipped, self._tally, self._repeats, self._sends_all)
+        self._sieve = Sieve(
+            fleet, self._own, skipped, self._tally, self._repeats, self._sends_all, self._again
+        )
         self._doubted = Doubted(self._source)
         self._lookouts[self._own] = self._lookout(fleet, self._label)
         self._turns[self._own] = self._turn_of(fleet, self._own)

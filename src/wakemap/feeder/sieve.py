@@ -24,6 +24,7 @@ class Sieve:
     tally: Tally
     repeats: Repeats
     sends_all: bool
+    again: bool
 
     def __post_init__(self) -> None:
         self._replays = Replays(self.fleet, self.own.path.parent, self.skipped)
@@ -39,7 +40,7 @@ class Sieve:
         )
         if label:
             self._leave_targets(entries, label)
-        if is_same and not self.sends_all:
+        if is_same and not self.again:
             self._skip(REPEATED, self.repeats.sift(entries, run, self.fleet.id, self.own.path.stem))
         sources = [f"{sensor} {name}" for sensor in ("ais", "guessed radar")]
         while not self.sends_all:

@@ -3,7 +3,7 @@
 A header, or a receiver's unchanging status line, is the same in many texts. So the new text is
 placed by its first row, anywhere in the old. From there on its bytes are compared with those that
 the old spool has kept, and before those with the hashes of its blocks. Only the bytes before the
-first whole block go unproved, and what is proved must hold a row.
+first whole block go unproved, and what is proved must hold a row that was not refused.
 """
 
 import mmap
@@ -44,10 +44,16 @@ class NewText:
         head, record = piped.head_of(old), (old, old.read(0, old.size), old.hashes())
         if (at := self._first_row(b"", 0, self._size)) == self._size:  # It may lack its header.
             at = self._first_row(head, 0, self._size)
-        found = [(self._compare(*record, 0, 0), at)] if old.size and self._size else []
-        for start in {*self._starts(*record, at)} if at < self._size else ():
-            unproved = -start % BLOCK_BYTES * (len(old.state.opening) <= start < old.base)
-            found.append((self._compare(*record, at, start), at + unproved))
+        lost = _lost_bytes(old, record[2])
+        found, places = list[tuple[Overlap, int]](), [(0, 0)] * bool(old.size and self._size)
+        places += [(at, it) for it in {*self._starts(*record, at)}] if at < self._size else []
+        for first, start in places:
+            if (its := self._compare(*record, first, start)).length - first + start <= lost:
+                continue
+            sure = start + -start % BLOCK_BYTES * (len(old.state.opening) <= start < old.base)
+            if not (its.is_whole and start - first == -old.state.before):  # Or its length tells.
+                sure = max(sure, lost)
+            found.append((its, max(at, max(sure, old.state.refused or sure) + first - start)))
         found.sort(key=lambda it: (it[0].is_open and not is_all, it[0]), reverse=True)
         for its, proved in found:
             if (its.is_open and not is_all) or self._first_row(
@@ -121,6 +127,12 @@ class NewText:
         if until < end:
             return Overlap(new.line_start(until + shift))
         return Overlap(end + shift, end == old.size, end < old.size)
+
+
+def _lost_bytes(old: Spool, hashes: Keys) -> int:
+    """Release 0.9.0 let go of a text's start, and kept no hashes."""
+    hashed_from = np.flatnonzero(hashes)[:1] * BLOCK_BYTES
+    return 0 if old.state.opening else int(hashed_from.min(initial=old.base))
 
 
 def _places(text: bytes | mmap.mmap, part: bytes, start: int, end: int) -> Iterator[int]:

@@ -45,6 +45,8 @@ class State(msgspec.Struct):
     has_ended: bool = False
     saved: int = 0
     """So many bytes of a recording are saved."""
+    refused: int = 0
+    """So many, before its live part, are not, and were moved to a file."""
     fleet: str = ""
     head: bytes = b""
     """The first lines of a live table."""
