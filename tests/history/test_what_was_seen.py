@@ -142,3 +142,19 @@ def test_a_range_is_the_sum_of_its_days(tmp_path, source):
     assert [passages(gate.whole), gate.whole["hours"]] == pytest.approx([AN_HOUR, 3], rel=0.08)
     assert passages(zone.whole, "vessels") == pytest.approx(IN_ZONE, rel=0.08)
     assert holds(gate.whole["margins"]["rightward"], AN_HOUR)
+
+
+def test_rows_without_a_watch_add_their_water_to_minutes_that_were_watched(ask):
+    far = (replace(its, y=its.y + 4000, track=its.track + 1000) for its in scans(NOON, 60))
+    gate = ask(LINE, Craft().fold(unsaid(far)).fold(unsaid(scans(NOON, 59))))
+    assert gate["rightward"] == pytest.approx(AN_HOUR, rel=0.1)
+
+
+@pytest.mark.parametrize("every_s", [701, 1301, 7211])
+def test_a_way_about_as_long_as_its_watch_is_wide_stays_within_it(ask, every_s):
+    batches = scans(NOON - 10 * 3600, 10, every_s)
+    craft = Craft().fold(replace(its, seconds=np.full(len(its), float(every_s))) for its in batches)
+    assert ask(LINE, craft)["rightward"] == pytest.approx(AN_HOUR, rel=0.12)
+    outside = places.GateLine(GRID, shapely.LineString([(2000, 4000), (2000, 6000)]))
+    beside = Craft(1).fold([Batch.empty(Watch(NOON, 3600, Disc(1500, 5000, 1200)))])
+    assert ask(outside, craft, beside)["rightward"] == 0

@@ -89,13 +89,17 @@ class Grid:
         return at[share > 0], share[share > 0]
 
 
+def shape_of(water: Disc | Polygon) -> shapely.Geometry:
+    if isinstance(water, Disc):
+        return shapely.Point(water.x, water.y).buffer(water.range_m)
+    return shapely.make_valid(shapely.Polygon(zip(water.x, water.y, strict=True)))
+
+
 @lru_cache(16)
 def watched(grid: Grid, water: Disc | Polygon) -> Cover:
-    if isinstance(water, Polygon):
-        return grid.cover(shapely.make_valid(shapely.Polygon(zip(water.x, water.y, strict=True))))
+    if isinstance(water, Polygon) or water.range_m < 2 * grid.square_m:
+        return grid.cover(shape_of(water))
     x, y, range_m = water.x, water.y, water.range_m
-    if range_m < 2 * grid.square_m:
-        return grid.cover(shapely.Point(x, y).buffer(range_m))
     at, centres = grid.within(x - range_m, y - range_m, x + range_m, y + range_m)
     share = ((range_m - abs(centres - complex(x, y))) / grid.square_m + 0.5).clip(0, 1)
     return at[share > 0], share[share > 0]

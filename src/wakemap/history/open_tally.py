@@ -4,12 +4,13 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+import shapely
 from msgspec import structs
 from numpy.typing import NDArray
 
 from wakemap import model
 from wakemap.area import KNOT_M_S, Floats
-from wakemap.batch import SQUARE_M, Squares, Watch
+from wakemap.batch import SQUARE_M, Batch, Squares, Watch, Water
 from wakemap.history import grid as grids
 from wakemap.history.grid import Cover, Grid, Ints, Places
 from wakemap.history.rasters import WATCHED, Kind, OpenRaster, Sums
@@ -19,6 +20,7 @@ from wakemap.replication import Fold
 _MOST_RASTERS, _MOST_RUNS = 8, 2048
 _MOST_GRIDS = 4
 """A batch's guessed water, times its days, has at most so many times the grid's squares."""
+_LONG_WAY_M = 1000
 _JOINED_S, _PAID_S = 20, 120
 """Rows of a track that lie so far apart are joined by a straight line, if the later one has paid
 for most of the gap or for `_PAID_S`. If not, its vessel was out of sight in between."""
@@ -84,6 +86,9 @@ class OpenTally:
         batch, days = seen.batch, dict[int, int]()
         kind = _kind(batch.watch)
         places, seconds = batch.x + 1j * batch.y, np.asarray(batch.seconds)
+        ends, drawn = places, ways
+        if batch.watch and kind < Kind.GUESSED and not seen.moves:
+            ends, drawn = _kept_within(batch.watch.water, batch, ways * sails)
         for day, its in _by_day(self._grid, batch.t):
             days[day], at = int(its.sum()), its & sails
             if kind == Kind.GUESSED:
@@ -91,14 +96,14 @@ class OpenTally:
                     [1, *((1, 1) if batch.watch else seen.leeway)]
                 )
                 self._raster(day, kind).doubt(places[at], batch.t[at], leeway)
-            self._raster(day, kind).sail(places[at], ways[at], seconds[at])
+            self._raster(day, kind).sail(ends[at], ways[at], seconds[at], drawn[at])
         parts = [part for span in seen.added.spans for part in _days_of(self._grid, *span)]
-        water, duty = self._watched(seen, places[sails], len({day for day, *_ in parts}))
+        days = {day: 0 for day, *_ in parts} | days
+        water, duty = self._watched(seen, places[sails], len(days))
+        for day in () if batch.watch or seen.moves else days:
+            self._raster(day, kind).watch_as_before(water[0])
         for day, from_t, until_t in parts:
-            days.setdefault(day, 0)
-            if not (batch.watch or seen.moves):
-                self._raster(day, kind).watch_as_before(water[0])
-            elif batch.watch and kind > Kind.GUESSED:
+            if batch.watch and kind > Kind.GUESSED:
                 self._raster(day, kind).mark(water[0], model.source_number(batch.watch.source))
             self._raster(day, kind).watch(water, duty, from_t, until_t)
         for day, rows in days.items():
@@ -151,6 +156,22 @@ def _ways(seen: model.Seen) -> tuple[Places, NDArray[np.bool_]]:
     off_m = abs(way - (was + velocity) / 2 * gap_s)
     is_joined &= off_m < np.maximum(abs(was), abs(velocity)) * gap_s + model.NOISE_M
     return np.where(is_joined, way, ways), np.where(is_joined, abs(way) >= KNOT_M_S * gap_s, sails)
+
+
+def _kept_within(water: Water, batch: Batch, ways: Places) -> tuple[Places, Places]:
+    """Where each way is drawn: its end, and its course. If it has over half of the line on which
+    it crosses the water, its vessel was seen twice at most, and it is spread over that line."""
+    ends, drawn = batch.x + 1j * batch.y, ways.copy()
+    if isinstance(water, Squares) or not (long := abs(ways) > _LONG_WAY_M).any():
+        return ends, drawn
+    shape, z = grids.shape_of(water), ends[long, None] + ways[long, None] * (-2, 2)
+    lines = shapely.intersection(shapely.linestrings(z.real, z.imag), shape)
+    for row, line in zip(np.flatnonzero(long), lines, strict=True):
+        if line.geom_type == "LineString" and 0 < line.length < 2 * abs(ways[row]):
+            along = (shapely.get_coordinates(line) @ (1, 1j) - ends[row]) / ways[row]
+            ends[row] += along.real.max() * ways[row]
+            drawn[row] *= np.ptp(along.real)
+    return ends, drawn
 
 
 def _days_of(grid: Grid, from_t: float, until_t: float) -> Iterator[tuple[int, float, float]]:

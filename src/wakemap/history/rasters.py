@@ -28,6 +28,7 @@ _STEPS, _UNITS = 8, np.array([16.0] * 8 + [2.0])
 _RIM_STEPS = np.array([4, 16])
 """Likewise for `TOUCHED` over `WATCHED`, and for `REACH`."""
 _PARTS_OF_A_SQUARE, _MOST_PARTS = 4, 64
+_GOLDEN = 0.618
 _MOST_WAITING = 32
 _LZMA: Any = {
     "format": lzma.FORMAT_RAW,
@@ -127,7 +128,7 @@ class OpenRaster:
         marks = np.zeros((2, 0), np.uint32)
         self._raster = Raster(np.zeros(0, np.int64), np.zeros((0, LAYERS)), *marks)
         self._leeway, self._busy = np.zeros(3), list[tuple[Ints, NDArray[np.uint32]]]()
-        self._rows: list[tuple[Places, Places, Floats]] = []
+        self._rows: list[tuple[Places, Places, Floats, Places]] = []
         self._watches: list[tuple[Ints, Floats, Floats, int]] = []
         self._sums: Sums | None = None
 
@@ -139,9 +140,9 @@ class OpenRaster:
         raster._raster = kept._replace(sums=np.ascontiguousarray(kept.sums))
         return raster
 
-    def sail(self, places: Places, ways: Places, seconds: Floats) -> None:
-        """Of vessels that have come these ways to these places."""
-        self._rows.append((places, ways, seconds))
+    def sail(self, places: Places, ways: Places, seconds: Floats, drawn: Places) -> None:
+        """Of vessels that have come these ways to these places. Each is spread along `drawn`."""
+        self._rows.append((places, ways, seconds, drawn))
         if len(self._rows) >= _MOST_WAITING:
             self._add_up()
 
@@ -199,11 +200,13 @@ class OpenRaster:
         """The squares, layers and amounts of the rows that wait. A long way is cut into parts."""
         if not self._rows:
             return np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0)
-        places, ways, seconds = map(np.concatenate, zip(*self._rows, strict=True))
-        parts = np.ceil(abs(ways) * _PARTS_OF_A_SQUARE / self._grid.square_m).clip(1, _MOST_PARTS)
+        places, ways, seconds, drawn = map(np.concatenate, zip(*self._rows, strict=True))
+        parts = np.ceil(abs(drawn) * _PARTS_OF_A_SQUARE / self._grid.square_m).clip(1, _MOST_PARTS)
         row = np.repeat(np.arange(len(ways)), parts.astype(int))
-        back = (np.arange(len(row)) - (parts.cumsum() - parts)[row] + 0.5) / parts[row]
-        at, inside = self._grid.squares(places[row] - back * ways[row])
+        # A lane's spread ways share their ends, so even parts would favour some squares.
+        into = np.where(drawn == ways, 0.5, (0.5 + _GOLDEN * np.arange(len(ways))) % 1)
+        back = (np.arange(len(row)) - (parts.cumsum() - parts - into)[row]) / parts[row]
+        at, inside = self._grid.squares(places[row] - back * drawn[row])
         row = row[inside]
         way, beyond = np.divmod(np.angle(ways), np.pi / 4)
         metres = abs(ways) * 2**0.5 * np.sin([np.pi / 4 - beyond, beyond])  # They add up to it.
