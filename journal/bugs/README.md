@@ -5,6 +5,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 
 ## Feeding files and live sources
 
+- [A backlog was judged by the discards of whichever craft took it](a-backlog-was-judged-by-another-craft.md)
 - [Damage in a backlog's log loses all that was heard later](a-damaged-log-loses-its-tail.md)
 - [A lane reads a quarter low while its owner goes deaf to it](a-deaf-owners-time-counts-twice.md)
 - [A fault of the feeder's own disk doubled rows, or stopped every later feeder](a-feeders-bad-disk.md)
@@ -12,8 +13,11 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A file's lane read a third too high where two craft's sectors met along it](a-lane-that-sectors-cut-lengthwise.md)
 - [A feeder that was paused or cut off sends a file that another has fed meanwhile](a-paused-feeder-ignores-its-lost-turn.md)
 - [A feeder that was stopped in its first second lost a pipe's rows (partly open)](a-pipes-first-second.md)
+- [A pipe's road was chosen before its dates were known](a-pipes-road-was-chosen-blind.md)
 - [A radar's second fleet gets no targets until both feeds have met their fleets](a-radars-second-fleet.md)
 - [A restart of the feeder cut one line of a named pipe](a-restart-cuts-a-pipes-line.md)
+- [A restart forgot which reports were repeats](a-restart-forgot-the-repeats.md)
+- [A restarted `tail` counted its rows twice](a-restarted-tail-counted-twice.md)
 - [A backlog that is put back from a copy counts again](a-restored-backlog-counts-again.md)
 - [A log with one short sortie passed for a standing sensor's](a-short-sortie.md)
 - [A slow pipe counts again each time that it is fed](a-slow-pipe-counts-twice.md)
@@ -59,6 +63,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A paused file's feed ended the live one](paused-file-feed-kills-live-feed.md)
 - [A slow pipe doubles or averages what another feed has](pipes-beside-other-feeds.md)
 - [Pipes lost rows in five ways](pipes-lose-rows.md)
+- [Pipes lost rows, and exited 0](pipes-lost-rows-and-exited-0.md)
 - [A poor receiver doubled its vessels](poor-receiver-inflates-vessels.md)
 - [Hourly files of sparse traffic give three times the vessels](quiet-time-between-files.md)
 - [A radar beside shared AIS doubled its vessels](radar-beside-shared-ais-doubles-vessels.md)
@@ -108,22 +113,40 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Real AIS was refused when its times were cut to the minute](minute-times-were-refused.md)
 - [A right live source with noisy positions loses rows](noise-passes-for-a-contradiction.md)
 - [One bad target silenced a tracker for good](one-bad-target-silenced-a-tracker.md)
+- [Parquet went by names](parquet-went-by-names.md)
 - [A radar's table was taken for AIS](radar-table-taken-for-ais.md)
 - [A radar's trial never ended](radar-trial-never-ended.md)
 - [Each start counted the autopilot's list again](restart-recounted-the-autopilots-list.md)
 - [One day of `26/01/19` was read as 2019](short-year-is-read-last.md)
 - [Sound files were refused, or for a cause that was not theirs](sound-files-refused-for-the-wrong-cause.md)
+- [Sound files were refused for a few rows](sound-files-were-refused-for-a-few-rows.md)
 - [Longitudes past 180, rounded ids and named zones were misread](tables-longitudes-ids-and-zones.md)
+- [Times that lay a thousand times too close were saved](times-a-thousand-times-too-close-were-saved.md)
 - [Times from midnight or a recording's start were given dates](times-without-a-date.md)
 - [Held, rounded and shared fixes gave wrong velocities](velocities-from-held-fixes.md)
 - [Velocities that the positions contradict were saved](wrong-velocities-only-warned.md)
 
 ## Commands that change a fleet: keys, discards, retirements and restores
 
+- [A backup replaced another](a-backup-replaced-another.md)
+- [A discard took the name of a lane that stayed](a-discard-took-a-lanes-name.md)
+- [A full state folder forgot a revocation](a-full-state-folder-forgot-a-revocation.md)
+- [A late copy of a call undid later places](a-late-copy-undid-later-places.md)
+- [A `replace` was left half done](a-replace-was-left-half-done.md)
 - [A replay's backlog escaped a discard](a-replays-backlog-escapes-a-discard.md)
+- [A restored folder forgot the operators](a-restored-folder-forgot-operators.md)
+- [A restored folder packed a craft's first data again](a-restored-folder-packed-first-data-again.md)
+- [A retirement hit another copy's craft (partly open)](a-retirement-hit-another-copys-craft.md)
+- [A retirement locked far clients out of a craft with `--tls`.](a-retirement-locked-far-clients-out.md)
+- [A slow backup blocked the next](a-slow-backup-blocked-the-next.md)
+- [A stalled call outlasted its revocation](a-stalled-call-outlasted-its-revocation.md)
 - [A clock that stood still discarded a good backlog](a-stopped-clock-discards-a-good-backlog.md)
+- [A thief's bundle opened every later backup, and the stations' fetches](a-thiefs-bundle-opened-backups.md)
+- [A thief's calls counted after the craft had heard](a-thiefs-waiting-calls-counted.md)
 - [A withheld discard was named only once](a-withheld-discard-was-named-once.md)
+- [Advice on time zones had the wrong sign](advice-on-zones-had-the-wrong-sign.md)
 - [`ca.pem` could vouch for any website](ca-vouches-for-any-website.md)
+- [`chmod -R` made the fleet's folder pass for a copy](chmod-made-the-folder-a-copy.md)
 - [Clients missed a retirement when most craft were off](clients-miss-retirement-among-many-craft.md)
 - [Clients trusted a stolen craft that ran with `--tls`, and refused its replacement](clients-trust-stolen-craft-with-tls.md)
 - [A `retire` that `keys` finished lost batches](cut-short-retire-loses-batches.md)
@@ -142,23 +165,30 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Three craft that were started first never met](first-three-never-meet.md)
 - [Folders of release 0.2.0 lacked a CA and a host](folders-of-0-2-0.md)
 - [No client reached a host that ends in a dot](host-with-final-dot-is-unreachable.md)
+- [`install` forgot the duty, and kept what it should not](install-forgot-the-duty.md)
+- [`install` took options that could not start](install-took-what-could-not-start.md)
 - [A key that 0.2.0 had dropped came back with a restore](key-dropped-by-an-early-release-returned.md)
 - [`keys` after a restore discarded the rows saved since](keys-after-restore-discards-new-rows.md)
 - [Keys could be read from a process's arguments](keys-in-arguments.md)
+- [A plain `keys` put old places back](keys-put-old-places-back.md)
 - [`keys` still repeated a forgotten discard](keys-still-repeats-forgotten-discard.md)
 - [A late discard and a lost disk take good rows](late-discard-lost-disk.md)
 - [A mistyped host stopped every command](mistyped-host-stops-every-command.md)
 - [`move` from a restored folder trusted a retired craft](move-does-not-catch-up.md)
 - [Craft that had all moved never met](moved-craft-never-meet.md)
+- [Naming sent the operator key](naming-sent-the-operator-key.md)
 - [An added craft whose seeds had left never joined](new-craft-whose-seeds-have-left.md)
 - [A renamed host was refused its own file](new-host-name-blocks-rerun.md)
 - [A key change handed back the leaked key, and `--drop-old` kept the wrong one](new-key-is-the-leaked-key.md)
 - [With `--tls FILE` no command reached the fleet](own-certificate-locks-out-admin.md)
+- [`pack` gave out an old bundle](pack-gave-out-an-old-bundle.md)
+- [`pack` made the folder forget a `replace`](pack-made-keys-forget-a-replace.md)
 - [Calls that were repeated after a restore undid a discard](repeated-calls-undo-a-discard.md)
 - [A discard that was repeated after a restore later took good rows](repeated-discard-takes-good-rows.md)
 - [A repeated `retire` carried nothing to a restored fleet](repeated-retire-carried-nothing.md)
 - [A replacement with `--tls` passed for retired](replacement-with-tls-passes-for-retired.md)
 - [A restore from copies of several ages doubled rows, or erased new ones](restore-of-mixed-ages-doubles.md)
+- [`restore` replaced newer days](restore-replaced-newer-days.md)
 - [A restored folder's `java.p12` refused a craft that served](restored-folder-breaks-java-store.md)
 - [A folder restored elsewhere looked for `ca.pem` at its old path](restored-folder-looks-for-old-path.md)
 - [A restored folder retired added craft without a hand-over](restored-folder-retires-without-hand-over.md)
@@ -182,8 +212,10 @@ A bug that crosses components stands where most of its tests are, or else under 
 
 ## Saving and spreading
 
+- [A backlog on radios never settled](a-backlog-never-settled.md)
 - [A gate fell between the spots of slow scans (K23)](a-gate-fell-between-slow-scans.md)
 - [A disk kept a head, but not the pages that explain it (K2)](a-head-outlives-its-pages.md)
+- [A confirmed name went with a craft that was shut out](a-name-went-with-a-craft.md)
 - [A retired craft's saved batch was called absent](absent-then-counted.md)
 - [A new craft that was the only link joined nothing](added-bridge-never-agrees.md)
 - [Added craft did not become keepers, and nothing said why](added-craft-never-keep.md)
@@ -295,6 +327,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A retired stream lived only in checkpoints](retired-stream-has-no-keepers.md)
 - [A retirement split a line of slow radios for minutes](retirement-splits-a-slow-line.md)
 - [A patrol's return undid its settling, and spent one neighbour's duty](return-undoes-its-settling.md)
+- [Craft never agreed on a name](rival-names-never-agreed.md)
 - [A lost disk on a radio waited for cards that it had missed](roll-call-awaits-missed-cards.md)
 - [A roll call missed a head that waited for a page](roll-call-misses-a-head-aside.md)
 - [A roll call never ended](roll-call-never-ends.md)
@@ -310,6 +343,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Craft of a starved fleet saved nothing for minutes](starved-craft-save-nothing.md)
 - [A craft kept asking for steps from a rival head](steps-from-a-rival-head.md)
 - [A straggler from a craft's old address hid its new one](straggler-hides-new-address.md)
+- [After a retirement, the radio's key waited behind the places](the-key-waited-behind-places.md)
 - [A bridge that was offered too much carried nothing](thin-bridge-collapses.md)
 - [A radio that was twice out of range stayed behind](twice-out-of-range-never-catches-up.md)
 - [Two copies of a craft refused reads, and blamed others](two-copies-refuse-reads.md)
@@ -326,7 +360,12 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [After a discard had come back, a restart left one batch off the map](a-call-without-rows-broke-the-replay.md)
 - [A discard spared boots from before it](a-discard-spared-earlier-boots.md)
 - [A discard of release 0.3.0 took good rows after a restore](a-discard-with-no-moment-took-good-rows.md)
+- [A system of coordinates in OGC's web form was ignored](a-linked-crs-was-ignored.md)
+- [A list in an empty batch stopped its feed](a-list-in-an-empty-batch-stopped-its-feed.md)
+- [A lossy link looked sound during a long gap](a-lossy-link-looked-sound-in-a-gap.md)
+- [A read behind its token hung](a-read-behind-its-token-hung.md)
 - [A feeder whose key is revoked raises no alert](a-revoked-key-hides-a-backlog.md)
+- [A spent duty locked the administrator out](a-spent-duty-locked-the-administrator-out.md)
 - [Alerts fired for sound fleets](alerts-fire-for-sound-fleets.md)
 - [The API's replies could exceed the duty](api-replies-exceed-the-duty.md)
 - [Damage that stopped a craft for good, or ended it](bad-sector-stops-craft.md)
@@ -362,7 +401,6 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Under a duty of 1%, greetings, keys and hand-overs waited](greetings-wait-under-a-duty.md)
 - [A gzip body was saved unchecked](gzip-body-unchecked.md)
 - [A craft whose disk hung passed for healthy](hung-disk-looks-healthy.md)
-- [A lossy link looked sound during a long gap](a-lossy-link-looked-sound-in-a-gap.md)
 - [A counted batch was called invalid](invalid-but-counted.md)
 - [A database beyond mending took its sound journals along](journals-of-a-lost-database.md)
 - [Large forecasts all timed out, and slow readers pinned their answers](large-questions-starve-each-other.md)
@@ -393,6 +431,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Another craft called a pending batch invalid](retry-at-swapped-address-is-invalid.md)
 - [A returning craft counted its backlog again](returning-craft-asks-nobody.md)
 - [A second administrator's machine undid a discard](second-desk-undoes-discard.md)
+- [Six faults of feeders and sensors](six-faults-of-feeders-and-sensors.md)
 - [A slow reader that gave way was logged as a failure](slow-readers-logged-as-failures.md)
 - [Slow readers of grids filled a craft](slow-readers-of-grids-filled-a-craft.md)
 - [Small reads skipped every line, and refusals came late](small-reads-skipped-every-line.md)
@@ -411,11 +450,14 @@ A bug that crosses components stands where most of its tests are, or else under 
 
 ## The model
 
+- [A busy spell that was over closed a thin lane](a-busy-spell-closed-a-thin-lane.md)
 - [A discard took another file's watch, and 20 vessels read 72,000](a-discard-took-another-files-watch.md)
 - [A rush hour far away moves a young lane's present (open)](a-far-rush-hour-moves-a-young-lane.md)
+- [A first wrong time dated a craft for good](a-first-wrong-time-dated-a-craft.md)
 - [A busy craft's glimpse took a young lane off the list](a-glimpse-unlisted-a-young-lane.md)
 - [An hour that was watched for 50 s read empty](a-glimpsed-hour-read-empty.md)
 - [A new route was not usual](a-new-route-was-not-usual.md)
+- [A patrol's hours did not add up](a-patrols-hours-did-not-add-up.md)
 - [Rows paid for a pause whose watch had been discarded](a-pause-around-a-discard.md)
 - [An old file lowered a young lane's present](a-pulse-waited-while-its-watch-grew.md)
 - [A relieved sensor without a watch seemed to watch on](a-relieved-sensor-watched-on.md)
@@ -434,6 +476,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [`at` gave an hour that nobody had watched as known](at-gives-unwatched-hours.md)
 - [`at` was the present's traffic times a factor](at-starts-from-the-present.md)
 - [A backlog made 2,056 vessels of 20](backlog-multiplies-vessels.md)
+- [Calls that were repeated at a replacement were misweighed](calls-at-a-replacement-were-misweighed.md)
 - [A clock that began behind left its dates when it was put right](clock-put-right-keeps-wrong-dates.md)
 - [A clock reset to 1970 made 823 vessels of 20](clock-reset-to-1970.md)
 - [A closed lane's vessels went to the other lanes](closed-lane-inflates-others.md)
@@ -443,6 +486,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A clock that was 20 s off nearly doubled the vessels](empty-batches-on-another-clock.md)
 - [A relief that saw only empty water left a closed lane active](empty-relief-keeps-lane-awake.md)
 - [A busy sector filled its body with single vessels](every-row-an-atom.md)
+- [False plots of a slow tracker listed false lanes](false-plots-of-a-slow-tracker-listed-lanes.md)
 - [False returns were offered as traffic](false-returns-are-stray-traffic.md)
 - [One far boat put another craft's lane to sleep](far-row-puts-lanes-to-sleep.md)
 - [A timetable made an older file the present](ferry-timetable-redates-older-file.md)
@@ -475,7 +519,6 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Moored vessels made a nearby ferry's gate read 21 for 6](moored-vessels-multiply-a-lane.md)
 - [Names moved to other lanes after a restore](names-move-to-other-lanes-after-restore.md)
 - [A sector that was narrowed inflated the long run](narrowed-sector-inflates-vessels.md)
-- [A patrol's hours did not add up](a-patrols-hours-did-not-add-up.md)
 - [A lane that opened while craft took turns read up to a fifth low](new-lane-during-turns-reads-low.md)
 - [A slowed lane read 3 to 4% too slow once its craft began new streams](new-streams-overstate-a-change-of-speed.md)
 - [A log with a night off counted twice](night-off-counts-twice.md)
@@ -510,7 +553,6 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Scraps could cost a piece the stamp of a listed pattern (partly open)](scraps-crowd-out-stamps.md)
 - [A second file, after a craft was added, gave 10,859 vessels for 60](second-file-after-add.md)
 - [A week that came as two files closed routes after an hour's silence](second-file-closes-routes.md)
-- [A busy spell that was over closed a thin lane](a-busy-spell-closed-a-thin-lane.md)
 - [A source's second polygon for the same time was not watched](second-water-is-unwatched.md)
 - [Looks of 2.5 s gave 8 vessels for 20, and frames of 0.1 s gave 203](short-looks-scale-vessels.md)
 - [Scans six minutes apart gave a third of the vessels](six-minute-scans-lose-vessels.md)
@@ -524,6 +566,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A thin sensor watched through the outage of a busy one](thin-sensor-watches-through-outage.md)
 - [A timetable was an hour off after the clocks changed](timetable-after-the-clocks-change.md)
 - [A trailing sensor counted twice at its end](trailing-sensor-doubles-at-end.md)
+- [True descriptions of a watch gave wrong counts](true-watches-gave-wrong-counts.md)
 - [Craft that shared a lane and then took turns misjudged its long run](turns-after-sharing-thin-long-run.md)
 - [Two files of different days, sent at once, got one date](two-files-at-once-get-one-date.md)
 - [Two files of the same hours gave a quarter of the vessels](two-files-of-one-day.md)
@@ -555,16 +598,24 @@ A bug that crosses components stands where most of its tests are, or else under 
 
 ## Stations and their events
 
-- [A day that craft saved beyond a broken link was called whole](a-day-beyond-a-broken-link-was-whole.md)
-- [A day whose rows were all missing had the margin [0, 0]](a-missing-day-had-a-margin-of-nothing.md)
 - [A station never fetched some days again](a-cursor-outlived-its-archive.md)
-- [`missing` listed every day, and a year of it froze a station](missing-listed-every-day.md)
 - [A station served a damaged table, and one bad block took all its days](a-damaged-table-was-served.md)
-- [Garbled times filled every station's disk, and empty years held up its answers](garbled-times-filled-every-station.md)
-- [After the upgrade, some days stayed on the station's disk alone](days-stayed-on-the-station-alone.md)
+- [A day that craft saved beyond a broken link was called whole](a-day-beyond-a-broken-link-was-whole.md)
+- [A gap within one batch killed its craft](a-gap-within-a-batch-killed-its-craft.md)
+- [A day whose rows were all missing had the margin [0, 0]](a-missing-day-had-a-margin-of-nothing.md)
 - [One batch of next year became the default report](a-row-of-next-year-was-the-last-week.md)
-- [A follower skipped events, and a wrong clock kept alerts on](events-skipped-between-stations.md)
 - [A radar that was off closed a lane, and a recharge raised `silent`](a-sensor-that-was-off-raised-events.md)
+- [A shared id invented passages](a-shared-id-invented-passages.md)
+- [A stray plot made far water read as empty](a-stray-plot-made-far-water-empty.md)
+- [An upgrade lost the open day](an-upgrade-lost-the-open-day.md)
+- [After the upgrade, some days stayed on the station's disk alone](days-stayed-on-the-station-alone.md)
+- [A follower skipped events, and a wrong clock kept alerts on](events-skipped-between-stations.md)
+- [Garbled times filled every station's disk, and empty years held up its answers](garbled-times-filled-every-station.md)
+- [Garbled times made a day each](garbled-times-made-a-day-each.md)
+- [`missing` listed every day, and a year of it froze a station](missing-listed-every-day.md)
+- [Old zone files of the system cut the days](old-system-zones-cut-the-days.md)
+- [Past days were rates times guessed hours](past-days-were-rates-times-guessed-hours.md)
+- [NetCDF with dates named no coordinate system](past-netcdf-had-no-system.md)
 
 ## The Python client
 
@@ -575,10 +626,12 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [The client overran its deadlines](client-deadlines-overrun.md)
 - [Clients change ids and masked values, and miss a finished stream](clients-change-values.md)
 - [A client without `ca.pem` trusted a stolen craft](clients-trust-stolen-craft-with-public-tls.md)
+- [Commands failed on a narrow link](commands-failed-on-a-narrow-link.md)
 - [Degrees in `x` and `y` were taken for metres](degrees-taken-for-metres.md)
 - [A counted batch was called invalid](doubted-batch-called-invalid.md)
 - [The test of one slow save timed out now and then (K88)](flaky-window-test.md)
 - [A client hung after a fork](forked-client-hangs.md)
+- [Frames and exports of past days said less than the replies](frames-and-past-exports-said-less.md)
 - [Large reads timed out, or took gigabytes in the client](large-reads-failed-in-the-client.md)
 - [Masked values were saved](masked-values-are-sent.md)
 - [One answer of the client joined several versions](one-answer-of-several-versions.md)
@@ -607,9 +660,11 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Six false things on the map page](map-page-shows-false-things.md)
 - [The page kept old shading while its next read hung](old-shading-under-live.md)
 - [The PNG left out land that goes round the world](png-omits-wide-land.md)
+- [Of two gates that were saved apart, one vanished](rival-places-lost-a-gate.md)
 - [Small faults of the page and the commands](small-faults-of-questions-on-screen.md)
 - [Small faults of the map page](small-faults-of-the-map-page.md)
 - [The map showed one hour's figures under another's name](the-map-showed-one-hours-figures-under-anothers-name.md)
+- [The page counted stations as disks](the-page-counted-stations-as-disks.md)
 - [Water that the map had not read looked watched and empty](unread-water-looked-watched-and-empty.md)
 
 ## The lab and the tests
