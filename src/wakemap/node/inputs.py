@@ -93,7 +93,7 @@ class Decree(msgspec.Struct, omit_defaults=True):
     after: bytes = b""
     """With `hand_over`, as the last reply gave it."""
     awaits_disks: bool = False
-    """The reply is to wait until three disks have the roster, and be 503 if they do not."""
+    """The reply is to wait until two craft have the roster, beside the folder, or else be 503."""
 
 
 class Positions(msgspec.Struct, kw_only=True):

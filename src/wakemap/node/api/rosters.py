@@ -201,7 +201,7 @@ class Rosters:
                 items, after = craft.bequeathing.items(decree.after)
         await self._durable()
         if decree.awaits_disks:
-            await self._on_three_disks()
+            await self._on_three_disks(is_command=True)
         return reply(request, shapes.RosterHeld(held.version, items, after, confirmation))
 
     async def _durable(self) -> None:
@@ -218,11 +218,11 @@ class Rosters:
             raise Refusal(503, "this craft's disk is slow or full; tell another") from None
 
     async def _on_three_disks(
-        self, patience_s: float = _OTHERS_WAIT_S, why: str = _SPREADS
+        self, patience_s: float = _OTHERS_WAIT_S, why: str = _SPREADS, is_command: bool = False
     ) -> None:
         outcome = asyncio.Queue[bool]()
         with self._driver as craft:
-            craft.holders.wait(patience_s, outcome.put_nowait)
+            craft.holders.wait(patience_s, outcome.put_nowait, is_command)
         if not await outcome.get():
             raise Refusal(503, f"{why}; repeat it in reach of two other craft")
 

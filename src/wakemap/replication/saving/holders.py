@@ -11,7 +11,7 @@ from functools import partial
 
 from wakemap.replication import wire
 from wakemap.replication.part import Part, Shared
-from wakemap.replication.saving.placement import KEEPERS, Placement
+from wakemap.replication.saving.placement import KEEPERS, QUORUM, Placement
 from wakemap.replication.state.registers import ROSTER_KEY, Version
 
 _ASK_EVERY_S = 0.2
@@ -26,8 +26,8 @@ class _Round:
     began: float
     ask_at: float
     holders: set[int] = field(default_factory=set)
-    callers: list[tuple[float, Callable[[bool], None]]] = field(default_factory=list)
-    """Each with the end of its patience."""
+    callers: list[tuple[float, Callable[[bool], None], bool]] = field(default_factory=list)
+    """Each with the end of its patience, and whether it is a command."""
 
 
 class Holders(Part):
@@ -36,13 +36,15 @@ class Holders(Part):
         self._placement = placement
         self._rounds: dict[int, _Round] = {}
 
-    def wait(self, patience_s: float, done: Callable[[bool], None]) -> None:
-        """`done` is called once, with whether they have."""
+    def wait(
+        self, patience_s: float, done: Callable[[bool], None], is_command: bool = False
+    ) -> None:
+        """`done` is called once, with whether they have. A command's folder is one of the three."""
         version, now = self._replica.version(ROSTER_KEY), self._io.now
         same = (nonce for nonce, its in self._rounds.items() if its.version == version)
         nonce = next(same, self._io.random.getrandbits(32))
         round_ = self._rounds.setdefault(nonce, _Round(version, now, now + _ASK_EVERY_S))
-        round_.callers.append((now + patience_s, done))
+        round_.callers.append((now + patience_s, done, is_command))
         self._io.when_durable(partial(self.on_held, wire.RosterHeld(nonce, self._members.me, ())))
 
     def tick(self) -> None:
@@ -78,6 +80,12 @@ class Holders(Part):
         elif round_ := self._rounds.get(held.nonce):
             round_.holders.add(held.craft)
             crafts = round_.holders - members.roster.stations - members.roster.retired
-            if round_.callers and self._placement.are_enough(crafts, members.me):
-                for _, done in self._rounds.pop(held.nonce).callers:
-                    done(True)
+            are_enough = self._placement.are_enough(crafts, members.me)
+            met = [
+                its for its in round_.callers if are_enough or (its[2] and len(crafts) >= QUORUM)
+            ]
+            round_.callers = [its for its in round_.callers if its not in met]
+            if met and not round_.callers:
+                del self._rounds[held.nonce]
+            for _, done, _ in met:
+                done(True)
