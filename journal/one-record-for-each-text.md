@@ -44,14 +44,16 @@ One file for all feeders of a folder would lose rows. Two that hear the same AIS
 No text turns live before a row shows that it should, or before its receiver has talked for 5 s. That would have left a silent pipe's backlog unsent, so a relay without a source runs while such a pipe is silent.
 Where the live decoder falls back on the machine's clock, the text is also read with a log's clock, and that decides.
 
-## Four faults of the first form
+## Faults of the first form
 
-An independent model found the first three within minutes, and a second reading the last.
+An independent model found the first three within minutes. A second reading found the next, and more seeds of the property tests the last two.
 
 - A spool of 0.9.0 has neither its first block nor hashes. Comparing nothing found no difference, so it swallowed every shorter text. What was let go of now proves nothing, unless the old end also lies at exactly its old offset.
 - A recording's refused start counted as read, so its `unsent-*.txt` was passed over when it was piped. The spool now notes that part, and a row after it must be proved.
 - `--as-new` switched off the comparison with earlier runs, and an autopilot's list counted at each restart. Only `--again` does now.
 - A table that began again with its header and its last rows was proved without any header, and so not at all.
+- A block of status lines placed a short text in the hashed middle of an old one, and its last rows, which no hash covered, passed for proof. That struck 16 seeds of 138, and none of the first 12.
+- A SIGTERM that came as one pass of a recording ended was lost with its event loop, in 2 runs of 36. The handler now notes it outside the loop.
 
 ## Costs
 
@@ -67,7 +69,7 @@ These follow from the formats. No time was measured. The source grew by about 55
 
 ## Left
 
-- Up to 4 kB at the start of a text go unproved, if it begins in the hashed middle of an old one. A later row must be proved for that.
+- Up to 4 kB at either end of a text go unproved, if that lies in the hashed middle of an old one. Another row must be proved for that.
 - Such a text is placed only once 8 kB of it have come. On a slower link its first rows are taken for new, and only `repeats` holds them back.
 - What 0.9.0 had let go of has no hashes, so its spools are still known by their ends.
 - The file of repeats is not synced. An undated report of a vessel at rest is not known again, since nothing tells it from the next.

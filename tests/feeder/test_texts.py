@@ -62,7 +62,7 @@ def to_decode(folder, text, cuts=(), apis=("a",)):
     return rest
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(54))
 def test_of_a_growing_log_each_byte_is_decoded_once_wherever_tail_begins(tmp_path, seed):
     rng, log, count = np.random.default_rng(seed), [], 0
 

@@ -11,10 +11,6 @@ class Stop(asyncio.Event):
 
     last_s, is_signalled = math.inf, False
 
-    def on_signal(self, seconds: float) -> None:
-        self.is_signalled = True
-        self.within(seconds)
-
     def within(self, seconds: float) -> None:
         self.last_s = min(self.last_s, time.monotonic() + seconds)
         self.set()

@@ -2,8 +2,8 @@
 
 A header, or a receiver's unchanging status line, is the same in many texts. So the new text is
 placed by its first row, anywhere in the old. From there on its bytes are compared with those that
-the old spool has kept, and before those with the hashes of its blocks. Only the bytes before the
-first whole block go unproved, and what is proved must hold a row that was not refused.
+the old spool has kept, and before those with the hashes of its blocks. Only a part of a block, at
+either end, goes unproved, and what is proved must hold a row that was not refused.
 """
 
 import mmap
@@ -44,21 +44,20 @@ class NewText:
         head, record = piped.head_of(old), (old, old.read(0, old.size), old.hashes())
         if (at := self._first_row(b"", 0, self._size)) == self._size:  # It may lack its header.
             at = self._first_row(head, 0, self._size)
-        lost = _lost_bytes(old, record[2])
-        found, places = list[tuple[Overlap, int]](), [(0, 0)] * bool(old.size and self._size)
+        lost, places = _lost_bytes(old, record[2]), [(0, 0)] * bool(old.size and self._size)
         places += [(at, it) for it in {*self._starts(*record, at)}] if at < self._size else []
-        for first, start in places:
-            if (its := self._compare(*record, first, start)).length - first + start <= lost:
-                continue
-            sure = start + -start % BLOCK_BYTES * (len(old.state.opening) <= start < old.base)
-            if not (its.is_whole and start - first == -old.state.before):  # Or its length tells.
-                sure = max(sure, lost)
-            found.append((its, max(at, max(sure, old.state.refused or sure) + first - start)))
+        found = [(self._compare(*record, *place), *place) for place in places]
         found.sort(key=lambda it: (it[0].is_open and not is_all, it[0]), reverse=True)
-        for its, proved in found:
-            if (its.is_open and not is_all) or self._first_row(
-                head, proved, its.length
-            ) < its.length:
+        for its, first, start in found:
+            shift, blocks = first - start, range(len(old.state.opening), old.base)
+            if (end := its.length - shift) <= lost:
+                continue
+            start += -start % BLOCK_BYTES * (start in blocks)
+            end -= end % BLOCK_BYTES * (its.is_open and end in blocks)
+            if not (its.is_whole and shift == old.state.before):  # Or its length tells.
+                start = max(start, lost)
+            proved = max(at, max(start, old.state.refused or start) + shift), end + shift
+            if (its.is_open and not is_all) or self._first_row(head, *proved) < proved[1]:
                 return its
         return Overlap()
 
@@ -86,8 +85,10 @@ class NewText:
             if opening.startswith(tail[line:]):
                 yield old.size - len(tail) + line
         for first in {at, max(self._size - 2 * BLOCK_BYTES, at)} if len(hashes) else ():
-            shared = np.intersect1d(hashes, self._hashes(first), return_indices=True)
-            starts = shared[1] * BLOCK_BYTES - (shared[2] + first - at)
+            ours, offsets, counts = np.unique(self._hashes(first), True, return_counts=True)
+            lone = counts == 1  # A run of one line fits anywhere.
+            _, blocks, among = np.intersect1d(hashes, ours[lone], return_indices=True)
+            starts = blocks * BLOCK_BYTES - (offsets[lone][among] + first - at)
             yield from starts[starts >= 0][:_MOST_PLACES].tolist()
         if old.state.before or old.base:
             tail, length = kept[-piped.HEAD_BYTES :], old.state.before + old.size
