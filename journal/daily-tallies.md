@@ -123,7 +123,7 @@ A year's answer comes from a table for each day, which takes 0.12 to 0.18 s to m
 
 ## Not done
 
-- A retired craft hands over no tallies, and keepers hold none.
+- A retired craft handed over no tallies, and keepers held none. [That came later](saving-the-tally.md).
 - A stated range is taken at its word, though the map cuts it to where its rows end.
 - Stations exchange tallies only on direct links.
 - Craft that roam made tallies of 42 to 48 kB in the trial. Among 300 they would outgrow the radio's budget sevenfold.

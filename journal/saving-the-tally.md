@@ -36,7 +36,7 @@ A sum's code is `steps * log2(1 + sum / unit)`. Three factors for each raster re
 | 4; 256, 48, 256 | 20, 14, 11 | 2.6 kB | 12.5, 7.5, 4.3% |
 | 3; 256, 32, 96 | 23, 14, 11 | 2.5 kB | 10.8, 6.1, 5.1% |
 | 4; 256, 32, 64 | 31, 15, 12 | 2.7 kB | 6.4, 4.3, 2.9% |
-| **4; 256, 32, 96 (radios)** | Not run alone; it lies between the two above | | |
+| **4; 256, 32, 96 (radios)** | 27, 15, 12 | 2.7 kB | 6.3, 4.3, 2.9% |
 
 The second row was our first choice for radios, by an estimate. It saved almost nothing after the first hour, and an independent model found a zone that read 0.25 for 0.42 from it, outside its margin.
 The first hour costs most, since young sums pass through many codes. The estimate of 6 bytes a save had counted only the codes: the label's counts and the code's framing take about 8 more. Moving those two counts into the first byte should save about 4.
@@ -67,13 +67,28 @@ A boot's link lists positions, each with the first and last day of the batches f
 
 ## What it costs
 
+These are from `benchmarks/air_model.py steady --kbit 300 --loss 0.1 --motion patrol --age 1 --world mixed --boot 10 --warm-up 45 --kbit-from 30 --up-s 1500 --seconds 120 --stay 14 --tape-s 2000 --seed 260001`, one run each. Without `--hour`, saves carry no tallies, as in 0.9.0.
+
+| 300 patrols | The busiest place, kbit/s | Of that, changes of drafts | Whole drafts | The median place | Median save |
+|---|---|---|---|---|---|
+| No tallies | 46 | | | 28 | 2.24 s |
+| `--hour 0.25` | 51 | 2.8 | 1.1 | 31 | 2.26 s |
+| `--hour 8` | 50 | 2.1 | 1.9 | 30 | 2.26 s |
+
+So it is 4 kbit/s, and 5 in a day's first hour. **That misses the 3 that were estimated.** The estimate had left out new keepers in flight, which are half of it.
+Midnight, when every craft seals at once and sends about 7 kB, was not measured.
+
+A batch takes its craft 0.7 to 0.9 ms, where 0.9.0 took 0.3 to 0.5, and each keeper 0.1 ms. Each disk gains about four tallies a day, of 4 kB each. A storm takes about three times as long.
+A radar of 15 km with scattered traffic sent twice the bytes of 0.9.0 with the coarser rounding, by an independent model's trial.
 
 ## What the storms found
 
 Each storm now runs the real recorder on every craft. Each batch sails in a square of its own, a day passes in 20 s, and some batches are late, discarded or of many days.
 After each heal, every batch must be in its day once, on three craft's disks. After more than two bad disks only doubling is checked. No craft may serve an unsaved batch, and every link's dates must hold.
 
+We ran about 1,100 fresh storms while the code changed, from seed 260000 on, and not the 2,000 that we had aimed at. One lost a batch from its day.
 
+- **Hand-overs stalled** in three storms, for [an older cause](bugs/hand-overs-started-again-for-ever.md).
 - **A shelf was lost while a save waited,** and the save then finished without its sealed tally. A tail's tallies now stay in the ledger.
 - **A keeper served a draft that was on three disks, but that no craft counted yet.** A craft now serves only what its own reads count.
 - **Two storms passed their bound on memory,** with about a thousand tallies at a craft. Each name takes some 400 bytes, and the bound now allows 500.
@@ -84,4 +99,5 @@ Real craft of 0.9.0 found one more. A new field with a default is still written,
 
 - A day that comes from a draft has no wider margin than an exact one.
 - A keeper's draft is sent whole to each new keeper. Craft that roam have drafts of tens of kB, and change keepers often. That was not measured.
+- In storm 261387, after 25 bad disks, three craft held and served a tally whose batch no craft had counted. It was not traced. A station admits no such tally.
 - A shelf that is lost alone comes back at one tally in five minutes on radios, since the answers ride on cards.

@@ -136,10 +136,9 @@ def test_a_starved_craft_saves_within_three_seconds_of_its_keepers_deaths():
 @pytest.mark.parametrize(
     ("seed", "fault"),
     [
-        (227050, "waits for ['craft-000'"),
         (227183, "unknown, although its feed is on record"),
     ],
-    ids=["hand-overs stall", "an old call is unknown"],
+    ids=["an old call is unknown"],
 )
 def test_every_promise_holds_in_a_storm_that_still_fails(seed, fault):
     failure, _ = attempt(seed, has_days=False)

@@ -10,6 +10,7 @@ from msgspec import msgpack, structs
 from wakemap.history import drafts
 from wakemap.lab.dst import days, toy
 from wakemap.lab.dst.fleet import Fleet
+from wakemap.lab.dst.storm import attempt
 from wakemap.replication import HEIRS, LIMITS, wire
 from wakemap.replication.saving.bequest import LAST
 
@@ -165,3 +166,9 @@ def test_a_day_is_not_lost_with_the_shelf_while_its_save_waits():
     fleet.clock.run(3)
     fleet.origin.disk.shelf, fleet.network.drops = {}, None
     fleet.check()
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(("seed", "has_days"), [(227050, False), (261028, True)])
+def test_more_retired_craft_than_an_heir_has_places_for_all_hand_over(seed, has_days):
+    assert attempt(seed, has_days=has_days)[0] is None

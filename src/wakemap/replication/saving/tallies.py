@@ -100,6 +100,11 @@ class Tallies(Part):
             if draft := next(counted, b""):
                 yield owner(stream), draft
 
+    def stays(self, name: bytes) -> bool:
+        """Whether that is a tally of which enough other craft that serve have a copy."""
+        others = self._members.serving(self._holders.get(name, _Holders()).others)
+        return self._placement.are_enough(others, craft_of(name))
+
     def keep(self, craft: int, tally: bytes) -> None:
         self._cold.put(tally_name(craft, tally), tally)
 
