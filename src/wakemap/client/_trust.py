@@ -167,11 +167,10 @@ class Connector(aiohttp.TCPConnector):
     async def _refuse_if_retired(self, server: _Server) -> None:
         """A check outlasts a call that gives up, or no call on a long link would get past it."""
         while (known := self._retirements.known) and self._cleared.get(server) != known:
-            if server not in self._checking:
+            if not (check := self._checking.get(server)) or check.done():
                 check = self._checking[server] = asyncio.create_task(self._check(server, known))
-                check.add_done_callback(lambda _: self._checking.pop(server))
                 check.add_done_callback(lambda own: own.cancelled() or own.exception())  # Unheard.
-            await asyncio.shield(self._checking[server])
+            await asyncio.shield(check)
 
     async def _check(self, server: _Server, known: object) -> None:
         origin, served = server[0], x509.load_der_x509_certificate(server[1])
