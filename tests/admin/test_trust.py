@@ -25,7 +25,7 @@ from wakemap.admin import certificates
 from wakemap.admin.authority import Authority
 from wakemap.admin.publish import changing
 from wakemap.area import Area
-from wakemap.client import AsyncOperator, Endpoint, _trust, session
+from wakemap.client import AsyncOperator, Endpoint, Target, _trust, session
 from wakemap.client._trust import Connector, Timing
 from wakemap.credentials import CRAFT_HEADER
 from wakemap.errors import WakemapError
@@ -298,6 +298,21 @@ def test_under_another_authority_only_the_heir_is_trusted_at_a_retired_crafts_ho
     attempt = asyncio.run(scenario())
     assert attempt.status == 200 if shows == "the heir's" else "retired" in attempt.error
     assert asyncio.run(is_ever_answered_sooner_than_a_check()) == (shows == "the heir's")
+
+
+@pytest.mark.long
+def test_a_station_that_hangs_hides_no_other(tmp_path):
+    fleet = Authority.create(tmp_path, 3, Area(), ["localhost"] * 3)
+
+    async def first(hung):
+        async with AsyncExitStack() as stack, session(fleet.ca) as http:
+            well = await stand_in(stack, fleet.bundle_folder(0) / "api.pem")
+            members = {"craft": well, "hung": f"https://localhost:{hung}", "well": well}
+            target = Target(members, "key", stations=("hung", "well"))
+            return next(iter((await target.with_stations_first(http)).craft))
+
+    with socket.create_server(("127.0.0.1", 0)) as hung:
+        assert any(asyncio.run(first(hung.getsockname()[1])) == "well" for _ in range(5))
 
 
 def test_a_client_finds_the_one_craft_that_knows_and_ends_a_busy_stream(tmp_path):

@@ -10,7 +10,7 @@ from history.lanes import GRID, MONDAY
 from wakemap.history import summaries
 from wakemap.history.accounts import Account
 from wakemap.node.past.absences import Absences
-from wakemap.replication import HandedOver
+from wakemap.replication import HandedOver, RollCall
 
 DAY_S = 86_400
 
@@ -95,6 +95,26 @@ def test_retired_craft_are_awaited_only_while_they_may_hold_a_save(fleet):
     fleet.save(3, MONDAY + 9)
     assert fleet.open_days() == {}
     assert fleet.open_days(off=[4, 5]) == {0: 9, 4: 9, 5: 9}
+
+
+def test_a_keeper_that_returns_with_a_new_disk_vouches_for_nothing(fleet):
+    fleet.save(0, MONDAY - 900)
+    fleet.open_days()
+    fleet.open_days(60, off=[0, 1, 2])
+    fleet.cards[2] = SimpleNamespace(presence=SimpleNamespace(notes=[RollCall(1)]))
+    assert fleet.open_days(60, off=[0, 1])[0] == -900
+
+
+@pytest.mark.parametrize("fault", ["a lost file", "a clock that was ahead"])
+def test_a_craft_without_a_sound_record_is_awaited_from_its_last_rows(fleet, tmp_path, fault):
+    fleet.save(0, MONDAY)
+    ahead_s = 365 * DAY_S * (fault != "a lost file")
+    fleet.open_days(ahead_s)
+    fleet.now, fleet.off = fleet.now - ahead_s, {0}
+    if not ahead_s:
+        (tmp_path / "history.heard").unlink(missing_ok=True)
+        fleet.boot()
+    assert fleet.open_days(3 * DAY_S) == {0: 0}
 
 
 def test_a_row_of_next_year_does_not_count_as_news(fleet):

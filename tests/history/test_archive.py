@@ -63,6 +63,7 @@ def test_a_bad_block_costs_only_the_tallies_in_it_and_they_can_be_added_again(tm
             assert is_root or spared == {*chain.from_iterable(archive.contents())}
             assert is_root or spared == {*admitted(archive)}
             assert admitted(archive, *MONTH) == MONTH
+    assert (tmp_path / "history.damaged").stat().st_size == len(sound)
 
 
 @pytest.mark.long

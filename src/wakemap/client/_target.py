@@ -13,6 +13,7 @@ import msgspec
 
 from wakemap.area import Area
 from wakemap.client._http import Attempt, ClientError, Endpoint, Unavailable, encode
+from wakemap.client._trust import Timing
 from wakemap.client._window import Window
 from wakemap.errors import WakemapError
 from wakemap.fleet import Running, takes_no_batches
@@ -105,7 +106,8 @@ class Target:
 
     async def with_stations_first(self, http: aiohttp.ClientSession) -> Self:
         """Only those that answer at once, so that one which is off holds nobody up."""
-        health = await self.only(self.stations).poll(http, "/healthz", _AT_ONCE_S)
+        news_s = Timing.first_wait_s * (len(self.stations) > 1)  # A first call may await any.
+        health = await self.only(self.stations).poll(http, "/healthz", _AT_ONCE_S + news_s)
         return self.only([*(name for name in health if health[name].status == 200), *self.craft])
 
     async def order_settling(self, http: aiohttp.ClientSession, craft: Iterable[str]) -> None:

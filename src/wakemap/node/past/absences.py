@@ -6,6 +6,7 @@
    was idle, the fleet's newest rows stand in.
 
 A craft that is retired is waited for only by the second rule, and only until it has handed over.
+One whose roll call is open has forgotten what it saved and kept, so it counts as out of reach.
 """
 
 import time
@@ -21,7 +22,7 @@ from wakemap.damage import Damaged, unchecked
 from wakemap.history import Grid, summaries
 from wakemap.history.accounts import Account
 from wakemap.node.storage.database import checked
-from wakemap.replication import QUORUM, Face, HandedOver
+from wakemap.replication import QUORUM, Face, HandedOver, RollCall
 
 _NAME = "history.heard"
 _IDLE_S = 3600.0
@@ -52,7 +53,17 @@ class Absences:
         craft, news_at = self._craft, self._craft.news_at()
         heard = (its for its in craft.others.difference(craft.silent()) if its in news_at)
         fresh = (its for its in heard if craft.sure_of(its, False))
+        fresh = (its for its in fresh if not self._has_forgotten(its))
         return {its: news_at[its] for its in fresh if craft.age_s(news_at[its]) < _STALE_S}
+
+    def _has_forgotten(self, member: int) -> bool:
+        card = self._craft.cards.get(member)
+        return bool(card and any(isinstance(note, RollCall) for note in card.presence.notes))
+
+    def _until_today(self) -> dict[int, _Heard]:
+        """A later day is that of a clock which has since been put right."""
+        today = self._grid.day(time.time())
+        return {member: its for member, its in self._heard.items() if its.by_clock <= today}
 
     def _day(self, at: float) -> int:
         return self._grid.day(time.time() - self._craft.age_s(at))
@@ -66,7 +77,7 @@ class Absences:
 
     def note(self, accounts: Mapping[int, Account]) -> None:
         """About once a second."""
-        craft, heard = self._craft, dict(self._heard)
+        craft, heard = self._craft, self._until_today()
         leader = max(accounts, key=lambda its: accounts[its].last_day, default=craft.me)
         fleets_day, _ = self._newest(leader, accounts)
         added, self._members = (
@@ -97,16 +108,14 @@ class Absences:
     def first_days(self, accounts: Mapping[int, Account]) -> dict[int, int]:
         """By craft that is out of reach."""
         today, found = self._grid.day(time.time()), dict[int, _Heard]()
-        craft, roster = self._craft, self._craft.roster
+        craft, roster, noted = self._craft, self._craft.roster, self._until_today()
         notes = (note for card in craft.cards.values() for note in card.presence.notes)
         handed = (note.crafts for note in notes if isinstance(note, HandedOver))
         leaving = roster.handing_over.difference(roster.stations, *handed)
         for member in craft.others.difference(self._in_reach()) | leaving:
             newest, at = self._newest(member, accounts)
-            heard = self._heard.get(member, _Heard(today, 0))
-            own = (
-                min(newest, self._day(at)) if newest else 0
-            )  # A summary may come by way of others.
+            own = newest and min(newest, self._day(at))  # A summary may come by way of others.
+            heard = noted.get(member, _Heard(own or today, 0))
             found[member] = _Heard(max(heard.by_clock, own), max(heard.by_rows, own))
         if len(found) <= QUORUM:
             return {member: its.by_clock for member, its in found.items() if member not in leaving}
