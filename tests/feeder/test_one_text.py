@@ -138,7 +138,9 @@ def test_a_piped_log_keeps_a_date_that_only_a_log_can_have(feed, craft, clock):
         names = "year", "month", "day", "hour", "minute", "second"
         moment = dict(zip(names, time.gmtime(T + s), strict=False))
         station = encode_dict({"type": 4, "mmsi": 2320001} | moment) * (not options)
-        return "".join(f"{it}\n" for it in [*station, vdm(speed=0, second=(T + s) % 60)])
+        return "".join(
+            f"{it}\n" for it in [*station, vdm(speed=0, lon=-4 + s * 2e-6, second=(T + s) % 60)]
+        )
 
     options = [clock, "2024-01-31T14:05:00Z"] * clock.startswith("-")
     process = feed("-", craft, *options, stdin=subprocess.PIPE)

@@ -115,6 +115,14 @@ def test_a_rotated_log_that_comes_slowly_is_known_from_its_first_blocks(tmp_path
     assert to_decode(tmp_path, lines(range(700, 2001), T), [9000, 50_000]) == lines([2000], T)
 
 
+def test_a_feeder_says_once_that_it_waits_for_the_old_end(tmp_path):
+    spool_of(tmp_path, text := lines(range(9), T), decoded=len(text))
+    left = Leftovers(tmp_path, FileOptions(), (said := []).append, lambda _: True)
+    with closing(spool_of(tmp_path, text[:300])) as own:
+        assert not (left.resume(own, is_all=False) or left.resume(own, is_all=False))
+    assert len(said) == 1
+
+
 def test_a_record_outlasts_many_other_pipes(tmp_path):
     spool_of(tmp_path, text := lines(range(9), T), decoded=len(text))
     for number in range(20):

@@ -47,7 +47,7 @@ class Leftovers:
         is_ours: Callable[[str], bool | None],
     ) -> None:
         """`is_ours` tells whether the rows now go to a fleet of that id, if that is known."""
-        self.is_undecided = False
+        self._has_said = self.is_undecided = False
         """Whether all of the text was an older one's at the last `resume`, and that goes on."""
         self.has_copies = False
         """Whether `join` found one. What the folder knows of earlier runs may then be old."""
@@ -179,6 +179,9 @@ class Leftovers:
             overlap = overlap if ended or length < new.size - nmea.MAX_LINE else _OPEN
         if overlap.is_open and not is_all:
             self.is_undecided = True
+            if not self._has_said:
+                self._say("Waiting: so far, the pipe has given only what an earlier feeder read.")
+            self._has_said = True
             return None
         apis = sorted({*new.state.apis, *old.state.apis * (not old.state.fleet)})
         if overlap.is_whole or overlap.is_open:
