@@ -42,9 +42,12 @@ New York's week was fed as one file to nine craft, and scored as `benchmarks/pas
 | | Error | Bias | Margin | Held |
 |---|---|---|---|---|
 | A gate's day, 0.9.0 | 10.3% | -2.3% | 45% | 96.7% |
-| Now | 10.3% | -3.0% | 41% | 95.4% |
+| Now | 10.3% | -2.9% | 41% | 95.4% |
 | A zone's day, 0.9.0 | 5.3% | -2.9% | 26% | 96.7% |
-| Now | 5.9% | -3.2% | 23% | 95.1% |
+| Now | 5.9% | -3.2% | 23% | 94.7% |
+
+Fed as shuffled daily files, gates went from 9.4% to 9.6%, and zones from 5.1% to 5.6%. The zones' margins then held 94.1%, for 95.8%. So this week, which had none of the faults, reads a little worse.
+Old tallies read by the new tables give 5.4% and 5.2% for zones, so most of that comes from the stricter joins.
 
 ## A miss
 
