@@ -15,6 +15,11 @@ An independent model that tested the limits found it. Trackers scanned every 10 
 
 The 40% was chosen on that test of ten bad minutes.
 
+**The fix made a bug,** which an independent model that tested feeding found. An honest tracker whose vessels crossed its water in one or two scans read 12.7 an hour for 30.
+So rows are now doubted only if most tracks under way have six rows. Its test is in `model/test_described_watches.py`. Fast boats that cross in one scan, among slow ships, may still be doubted.
+
+Of 32 kinds of world with 24 craft on seed 260401, the first rule changed the scores of `slow` alone, by under 0.3%. So did the last, of the 28 runs that we had time for before this guard.
+
 **Left.** A slow tracker with over 60% false plots is believed as before. While first rows are doubted, a past day lacks each vessel's first row.
 
 **Test.** `model/test_slow_sensors.py`, `test_a_false_plot_with_an_id_of_its_own_is_no_vessel`.

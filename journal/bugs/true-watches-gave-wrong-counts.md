@@ -5,7 +5,7 @@ Independent models that tried unusual batches, and an analyst's work, found thes
 | The sensor | 0.9.0 | Cause | Fix |
 |---|---|---|---|
 | Has no ids, and times in whole minutes | 242 | Twelve scans stated the same five seconds, and each weighed in full. | `publish/scans.py` dates the repeats one after another, once a time's repeats have filled the step to the next. |
-| Takes pictures of no seconds, beside a radar | 40 | Its rows paid for their gaps, and nothing was watched. | Such a source has watched since its last picture. |
+| Takes pictures of no seconds, beside a radar | 40 | Its rows paid for their gaps, and nothing was watched. | Such a source has watched since its last picture. At first we left out empty pictures, which doubled a lane that was empty for half of the time. |
 | States six hours for each row | 3.3 | Rows were cut to an hour, and the watch was not. | Rows may stand for a day, as the API says. |
 | Hears each vessel every 15 minutes | 2 | No track spans that, so each row was a first one. | If most waits are so long, and the vessels sailed on in an unbroken watch, a row stands for their mean. |
 | States 16,384 squares | 72 | The squares beyond 3,800 made more pools than a body has room for, so pools of different places were merged. | The innermost squares are kept, and pools grow until 32 hold the rest. |

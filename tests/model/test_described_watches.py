@@ -106,3 +106,17 @@ def test_a_first_scan_on_a_wrong_clock_does_not_date_the_rest(ahead_s, has_watch
     batches = dated(first, first.t[0] + ahead_s), *rest
     (lane,) = patterns(its if has_watch else replace(its, watch=None) for its in batches)
     assert lane.last_seen == pytest.approx(START_T + 39, abs=60)
+
+
+def test_empty_pictures_watch_too():
+    batches = (said(its, seconds=0) for its in scans(80, 5))
+    found = vessels(its if n < 40 else Batch.empty(its.watch) for n, its in enumerate(batches))
+    assert found == pytest.approx(VESSELS / 2, rel=0.1)
+
+
+def test_vessels_that_cross_a_small_water_in_one_or_two_scans_are_no_false_plots():
+    fleet, water = Fleet(), Disc(20_000, 20_000, 300)
+    for batch in scans(60, 60, 3011):
+        fleet.add("craft", said(batch[abs(batch.x - 20_000) < 285], water=water))
+        seen = fleet.learners["craft"].seen
+        assert seen.is_traffic.all()

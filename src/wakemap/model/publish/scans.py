@@ -36,7 +36,7 @@ class Scans(msgspec.Struct, array_like=True):
         gap_s, self.t, scan_s = watch.t - self.t, watch.t, watch.seconds
         self.has_seconds |= scan_s > 0
         if not (self.has_seconds or isinstance(watch.water, Squares)):
-            seconds = (gap_s if 0 <= gap_s <= MOST_S else FIRST_S) * bool(len(batch))
+            seconds = gap_s if 0 <= gap_s <= MOST_S else FIRST_S * bool(len(batch))
             return replace(batch, watch=structs.replace(watch, seconds=seconds))
         if not scan_s or watch.age_s is not None:
             return batch

@@ -38,6 +38,8 @@ SLOW_S = 10.0
 """A sensor that reports less often may see a vessel too few times to confirm it."""
 LONE_SHARE, FEW_LONE = 0.1, 3
 """It has false plots if its ids that came once exceed this share of its others, and this number."""
+LONG_HITS = 6
+"""Unless most tracks under way have so many rows, a true vessel may cross its water in one."""
 MOSTLY_FOLLOWED = 0.4
 """With fewer of its rows on a track it is at fault as a whole. Its rows then get pieces of their
 own, which fall dormant once it is mended."""
