@@ -115,8 +115,8 @@ def test_empty_pictures_watch_too():
 
 
 def test_vessels_that_cross_a_small_water_in_one_or_two_scans_are_no_false_plots():
-    fleet, water = Fleet(), Disc(20_000, 20_000, 300)
-    for batch in scans(60, 60, 3011):
-        fleet.add("craft", said(batch[abs(batch.x - 20_000) < 285], water=water))
-        seen = fleet.learners["craft"].seen
-        assert seen.is_traffic.all()
+    fleet, water, every = Fleet(), Disc(20_000, 20_000, 250), [*scans(120, 60, 3011)]
+    for pair in zip(every[::2], every[1::2], strict=True):
+        rows = Batch.joined([its[abs(its.x - 20_000) < 240].columns() for its in pair])
+        fleet.add("craft", replace(rows, watch=Watch(pair[1].watch.t, 120, water)))
+        assert fleet.learners["craft"].seen.is_traffic.all()
