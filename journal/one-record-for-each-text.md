@@ -65,7 +65,7 @@ An independent model found the first three within minutes. A second reading foun
 | A pipe's syncs | Its spool's, twice a second | Its spool's, with each of its backlog's |
 | A file among other files' hours | About 2,000 rows are asked about | All its new rows are, at one craft, for about 28 bytes each |
 
-These follow from the formats. No time was measured. The source grew by about 550 lines, where we had hoped to delete some.
+These follow from the formats. No time was measured. With the other fixes of the feeder and the client, the source grew by about 870 lines, where we had hoped to delete some.
 
 ## Left
 
@@ -73,6 +73,7 @@ These follow from the formats. No time was measured. The source grew by about 55
 - Such a text is placed only once 8 kB of it have come. On a slower link its first rows are taken for new, and only `repeats` holds them back.
 - What 0.9.0 had let go of has no hashes, so its spools are still known by their ends.
 - The file of repeats is not synced. An undated report of a vessel at rest is not known again, since nothing tells it from the next.
+- If the machine's clock is over ten minutes off an autopilot's, the listed reports before its first `SYSTEM_TIME` count again at each restart: 75 to 82 for 69 to 72. Release 0.9.0 skipped them.
 - A stopped recording's last lines are kept in `unsent-*.txt`, and not sent.
 
 ## Not built: one reader
