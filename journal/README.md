@@ -29,6 +29,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 
 | Entry | In short |
 |---|---|
+| [Saving the tally with the batch](saving-the-tally.md) | A rounded draft travels with each save, and sealed days lie on three shelves. |
 | [What a station lacks](what-a-station-lacks.md) | A day is whole once every craft has been heard since. Stations ask by positions, and tables are a cache. |
 | [A past figure is what was seen](what-was-seen.md) | Each gap in a watch is treated by its cause, and silence goes into the margin. |
 | [A value for each name](a-value-for-each-name.md) | Names and places are registers under one join, on three disks. |
@@ -99,7 +100,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [What the fixes cost](what-the-fixes-cost.md) | Old and new, timed in turn. |
 | [The last check of 0.8.0](the-last-check-of-0.8.0.md) | What ran on which commit, and what failed. |
 
-`reports/` has the reports of the independent models that tested this release and its fixes, with their leads and their verdicts on changed tests. The scripts for the finds that are still open are [a patch](patches/testers-scripts.patch).
+`reports/` has the reports of the independent models that tested this release and its fixes, with their leads and their verdicts on changed tests. The scripts of 0.10.0's testers are [a patch](patches/testers-scripts.patch).
 
 ## Today's design in detail
 
