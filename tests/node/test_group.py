@@ -116,9 +116,9 @@ class Air:
         return sum(len(packet) + 28 for _, packet in self.sent if len(packet) > GREETED_BYTES)
 
 
-def seed_secrets(monkeypatch):
+def seed_secrets(monkeypatch, seed=0):
     """Nonces decide which frames carry a report, and keys how long a roster is."""
-    random = Random(0)
+    random = Random(seed)
     monkeypatch.setattr("secrets.token_bytes", random.randbytes)
     monkeypatch.setattr("secrets.randbits", random.getrandbits)
     monkeypatch.setattr(certificates, "new_key", lambda: certificates._derived_key("", ""))

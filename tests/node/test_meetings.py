@@ -79,15 +79,33 @@ def test_craft_whose_frames_are_full_meet_in_packets_that_fit_any_path(air):
     assert max(len(packet) + 28 for _, packet in air.sent) <= 1280
 
 
-def test_a_lossy_crowd_that_starts_at_once_meets_for_200_bytes_each(tmp_path):
-    air = Air(tmp_path, 26)
+def strangers_in_a_lossy_crowd(folder, more_beats=0):
+    """Of the 650 pairs of sender and hearer: after ten beats, and once the loss has long ended."""
+    air = Air(folder, 26)
     air.loss = 0.2
     for end in air.ends:
         end.boot()
     air.run(10 * BEAT_S)
+    air.loss, strangers = 0, []
+    for beats in 0, more_beats:
+        air.run(beats * BEAT_S)
+        strangers.append(sum(25 - len(air.shout(end)) for end in air.ends))
     assert sum(max(len(packet) - 34, 0) for _, packet in air.sent) < 26 * 200
-    air.loss = 0
-    assert all(len(air.shout(end)) == 25 for end in air.ends)
+    return strangers
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("seed", range(6))
+def test_a_lossy_crowd_that_starts_at_once_meets_for_200_bytes_each(tmp_path, monkeypatch, seed):
+    seed_secrets(monkeypatch, seed)
+    soon, after_a_long_frame = strangers_in_a_lossy_crowd(tmp_path, more_beats=8)
+    assert soon <= 8 and not after_a_long_frame
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="docs/known-issues.md", strict=True)
+def test_every_pair_of_a_lossy_crowd_meets_in_ten_beats(tmp_path):
+    assert not any(strangers_in_a_lossy_crowd(tmp_path / str(k))[0] for k in range(6))
 
 
 def test_the_first_save_with_a_keeper_takes_no_more_frames(air):

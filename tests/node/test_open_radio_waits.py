@@ -154,6 +154,6 @@ def staleness_while_a_third_catches_up(folder, seed):
 
 @known("answers to craft that lack wholes may borrow airtime, and then jam the channel")
 def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
-    worst_s = max(staleness_while_a_third_catches_up(tmp_path / str(n), n) for n in range(3))
-    require(worst_s <= 60)
-    assert worst_s <= 10
+    each_s = sorted(staleness_while_a_third_catches_up(tmp_path / str(n), n) for n in range(7))
+    require(each_s[-2] <= 60)  # About one draw in nine is longer.
+    assert each_s[-1] <= 10

@@ -188,6 +188,11 @@ class Parcels:
         """Whether that parcel may yet be fetched."""
         return (address, serial) in self._outgoing
 
+    def release(self, address: str | None, serial: int | None) -> None:
+        """Of one that has been answered."""
+        if address and serial is not None:
+            self._outgoing.pop((address, serial), None)
+
     def is_going(self, address: str | None, serial: int | None) -> bool:
         parcel = self._outgoing.get((address, serial)) if address and serial is not None else None
         return parcel is not None and parcel.active_at > self._lately(address)

@@ -71,7 +71,8 @@ class Tallies(Part):
         """Those whose holders do not know each other yet."""
         self._lacked: set[bytes] = set()
         """By a keeper, of the last deposit."""
-        self._awaited: set[int] = set()
+        self._awaited: dict[int, int | None] = {}
+        """The keepers that have yet to answer it, each with its parcel."""
         self._unread: list[bytes] = []
         self._retired = frozenset[int]()
         self._sealed: set[tuple[int, int, int]] = set()
@@ -242,9 +243,8 @@ class Tallies(Part):
         relay = not self._placement.are_enough({members.me, *keepers}, members.me)
         self._turn = self._turn or self._io.random.getrandbits(16) + 1
         message = wire.Deposit(self._turn, tuple(items), relay)
-        self._awaited, self._lacked = keepers, self._lacked.intersection(names)
-        for keeper in sorted(keepers):
-            self._peers.ask(keeper, message)
+        self._lacked = self._lacked.intersection(names)
+        self._awaited = {keeper: self._peers.ask(keeper, message) for keeper in sorted(keepers)}
         size = len(wire.encode(message))
         self._air_at = now + size / self._limits.deposit_bytes_s * self._peers.air_slowness * on_air
         self._retry_at = now + max(map(self._peers.timeout_for, keepers)) * (1 + size / 4000)
@@ -275,6 +275,6 @@ class Tallies(Part):
                 self._note(name, {craft, *others}, were_few)
                 self._untold[name] = None
         self._lacked.update(filter(self._short.__contains__, reply.lacked))
-        if self._awaited == {craft}:
+        if self._awaited.keys() == {craft}:
             self._retry_at = -inf
-        self._awaited.discard(craft)
+        self._peers.parcels.release(self._peers.address(craft), self._awaited.pop(craft, None))
