@@ -1,8 +1,8 @@
 """Independent testers' scripts for the bugs that are still open. Each is expected to fail.
 
-They drive real craft from outside, and lie beside the project, with the outside data. A patch adds the
-later testers' scripts. `open.txt` lists the cases. Some show a race, so one that passes fails
-nothing: mend its bug, and delete its line.
+They drive real craft from outside, and lie beside the project, with the outside data. A patch
+adds the later testers' scripts. `open.txt` lists the cases. Some show a race, so one that passes
+fails nothing: mend its bug, and delete its line.
 """
 
 import os
