@@ -13,6 +13,8 @@ Independent models that tried unusual batches, and an analyst's work, found thes
 A past gate read 62 for 126 if reports were thinned to ten minutes in a disc of 3 km. The tally drew each row's way astern of it, and so out of the water.
 A way of over a kilometre that has over half of its line across a stated watch is now spread over that line. Asking for the whole line gave 99, since noise left half of those ways just short of it. Shorter ones are drawn as before, since their vessels may turn. That test is in `history/test_what_was_seen.py`.
 
+The first rule for coarse times also took the parts of one long watch for scans, as `Sensor.send` cuts them. A tester's hour a day then read 0.83 for 20. So a repeat counts only if all rows of that watch have its time.
+
 We first meant to use the tracker's own detection of coarse times. It finds no tick once vessels sail 25 m between scans.
 
 **Left.** Beyond the innermost 3,800 squares, two lanes read 31 and 15. Coarse times whose scans also come in parts are not recognised. Reports at random, with a mean wait near ten minutes, still weigh too little.

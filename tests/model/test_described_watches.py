@@ -60,6 +60,16 @@ def test_the_parts_of_a_scan_keep_its_time_after_as_many_lost_scans():
     assert fleet.learners["craft"].seen.batch.watch == scan.watch
 
 
+@pytest.mark.parametrize("cut", [6, 11])
+def test_a_watch_in_two_parts_does_not_fill_a_pause_as_long_as_itself(cut):
+    fleet, every = Fleet(), [*scans(96, 5)]
+    for minute in (every[first : first + 12] for first in range(0, 96, 24)):
+        watch = structs.replace(minute[-1].watch, seconds=60)
+        for part in minute[:cut], minute[cut:]:
+            fleet.add("craft", replace(Batch.joined([its.columns() for its in part]), watch=watch))
+            assert fleet.learners["craft"].seen.batch.watch == watch
+
+
 @pytest.mark.parametrize("radars", [0, 1])
 def test_pictures_of_no_seconds(radars):
     camera = (said(its, seconds=0) for its in scans(60, 5, seed=260_431))

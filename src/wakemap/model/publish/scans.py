@@ -2,7 +2,8 @@
 
 A picture's watch has no seconds, but its rows stand for the time since the last. And if times are
 coarser than scans, several scans state the same seconds. The parts of one scan do so too, but their
-next time comes one scan later, and not as many as there were.
+next time comes one scan later, and not as many as there were. Nor are the parts of a longer watch
+scans, since some of their rows are from before its end.
 """
 
 from dataclasses import replace
@@ -31,6 +32,8 @@ class Scans(msgspec.Struct, array_like=True):
     """What the repeats of the time before have stated, if that was not known yet."""
     has_seconds: bool = False
     """Whether any of its watches had."""
+    is_spread: bool = False
+    """Whether its last watch had rows of another time."""
 
     def timed(self, batch: Batch, watch: Watch) -> Batch:
         gap_s, self.t, scan_s = watch.t - self.t, watch.t, watch.seconds
@@ -39,6 +42,10 @@ class Scans(msgspec.Struct, array_like=True):
             seconds = gap_s if 0 <= gap_s <= MOST_S else FIRST_S * bool(len(batch))
             return replace(batch, watch=structs.replace(watch, seconds=seconds))
         if not scan_s or watch.age_s is not None:
+            return batch
+        self.is_spread = (self.is_spread and not gap_s) or bool((batch.t != watch.t).any())
+        if self.is_spread:
+            self.repeats, self.tick_s, self.owed_s = 0, 0.0, 0.0
             return batch
         if not gap_s:
             self.repeats += 1
