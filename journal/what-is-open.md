@@ -1,12 +1,59 @@
-# What is open at 0.9.0
+# What is open on the way to 0.10.0
 
 This is the working list for whoever carries on. [Known issues](../docs/known-issues.md) has the open bugs with their tests, and this page adds the order and the leads. Delete each line as it is done.
+Names in code type are testers' scripts, which `tests/reported/open.txt` lists. Ids such as N5 are those of the testers' list of 0.9.0's known bugs. Of that list, only N1 to N4, N15, N16, N24 and N25 are mended, and N54 and N55 in part.
 
-Fresh seeds begin at 190000 for worlds, and at 243000 for storms.
+Fresh seeds begin at 270000, for worlds and for storms. Those from 700000 to 700400 are used too.
 
-## Losses and wrong answers
+## First: lost or doubled data
 
-No loss is known. **One wrong answer is open:** a lane of 20 vessels among 400 or more unrelated ones may get no piece of its own, and is then [not listed](crowds-and-thin-lanes.md#that-mended-four-of-the-trials-six-worlds). That was 22 of 222 such lanes. The learner is the lead, since the crowd takes its pieces.
+1. **Storm 261387** serves a tally whose batch no craft has counted, after 25 bad disks. Stations admit no such tally. It is untraced. So are storms 171 and 68 of 3dc7ea41, which passed after later changes had redrawn them.
+2. **About 1,130 fresh storms with days have run, of the 2,000 that are due,** and 400 with names. None ran on the final commit. Names are not in the checker of `lab/chaos`, and only one of its scenarios has a station.
+3. A batch's three disks may be on two machines (N5). Shared AIS counts twice at takeovers, and three times among 300 radios (N6). Neither was begun.
+4. A keeper's traceless rollback calls no roll, so its lost tallies are not copied again. Holders in reach could compare digests now and then.
+5. `retirement_hits_the_other_copys_craft` needs a craft's nonce in its certificate. A backup of the folder from before any packing can hand out first data twice, if its first command is an offline `pack` or `move`.
+6. The feeder still [cuts a pipe into a recording and a live part](one-record-for-each-text.md), where one reader with a verdict for each row is due. It can count a few reports twice: after a power cut, since its repeats are not synced; an undated vessel at rest; and `wrong_clock_resends_autopilots_list`, which is new. A stand-in learns a discarded backlog if neither it nor the feeder has heard.
+7. Storm 227183 and the rollback of five craft in six were not traced. Nor were N7 and N12.
+
+## Keys
+
+- A batch that a craft folds before it hears of a theft counts. Any bundle opens a station's requests, and 0.9.0's backups.
+- Under a duty, a caller that offers the commands' protocol in its TLS hello gets their share of the air, with no key.
+- A member with altered code can give a name a count that leaves the roster's version no room. An offset in the signed roster would end that.
+
+## Counts, dates and events
+
+- Not tried: `narrow_channel_reads_a_fraction` and `slanting_gate_invents_passages`, which need a lane's place within its square; `closure_is_never_told` and `one_night_closes_a_route`; `library_cut_by_place_doubles`; `busy_roundabout_is_not_listed`; radars on computers from one image; and a table whose plots share an id for "no track".
+- `wrong_clock_at_boot_misdates_rows`: the fleet's time has no votes at a craft's first folds. A backlog that is saved before the clock is set is misdated too. `quiet_watch_takes_the_wall_clock` dates an empty watch at its arrival, before the model can put it after its source's last.
+- [A sparse file's high edge](what-was-seen.md#a-miss) is five times its figure. No margin knows that a day came from a rounded draft. A box of 20 degrees finds no watch, since its probes are 5 km apart.
+- Two ledgers that fed the same AIS under 0.9.0 now count double on those days. Rows without a watch, in new water and in minutes that are sealed, read as unwatched.
+- The model's changes were scored on one seed of 28 of the 32 kinds of world, before their last three fixes. The doubt of false plots was tuned on one test. [Some true watches still read wrongly](bugs/true-watches-gave-wrong-counts.md).
+
+## The page
+
+None of these has a test. A weekend's boat is spread over the week by the hour. A box marks an open channel as closed. Two forecasts 5 cm apart differ. An empty speed keeps the last lane's.
+An hour after a closure still has its traffic. The report's change disagrees with its totals. A stated range beyond a lane's end reads as not watched. Several messages name a wrong cause, and a small window hides the patterns.
+
+## Waits
+
+- Craft that reach each other only through stations never save or hand over, in five cases. `relayed_save_outlives_its_round` and `calls_stay_pending_when_a_station_wins_the_id` lie beside them.
+- `backlog_freezes_its_craft`, `watch_misses_a_stream_after_a_lost_disk`, `lost_disk_saves_nothing_on_radio` and `replacement_answers_late_on_radio` were not tried. [Two attempts at copies on slow radios failed](bugs/copies-answer-on-slow-radios.md).
+- Storm 700169 had no fresh save in 5 s on radios. Deposits of tallies may delay saves.
+- [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s. Sensors and operators still call all craft at once (N55).
+- On a machine with a load of 140, a freshly upgraded craft refused a batch as overloaded, in `admin/test_formats.py`. Whether its first fold has become slower was not measured.
+- The rolling upgrade with real 0.9.0 is in the suite, but names on radios were not tried in it.
+
+## Speed, and what the fixes cost
+
+Flying for hours is next: the group `large`, and the two sections on reads and radios below. [The fixes' costs](what-0.10.0s-fixes-cost.md) add to them.
+
+- Tallies take [4 to 5 kbit/s](saving-the-tally.md), for the 3 that were accepted. Midnight, when all craft seal at once, roaming craft, and nearly full direct links with real drafts were not measured.
+- A past question about the whole area takes twice as long. The feeder's changes were not timed.
+- **The source has grown by about 4,900 lines,** where it was not to grow. Format 8's rules of names must stay until format 10, and tallies, stations and the feeder each gained more than they lost.
+
+## Older wrong answers
+
+A lane of 20 vessels among 400 or more unrelated ones may get no piece of its own, and is then [not listed](crowds-and-thin-lanes.md#that-mended-four-of-the-trials-six-worlds). That was 22 of 222 such lanes. The learner is the lead, since the crowd takes its pieces.
 
 [The rest of the list is closed](the-list-is-closed.md). Four of its cases were closed by judgement, and not by the letter: seeds 160164 and 185043 as the tail of a 95% margin, courses under 5 degrees off as a tolerance, and the rest of `match` as a rate.
 The proofs leave out a 0.8.0 feeder's `watch.booted`, and batches whose list of boots and partial sum are both gone, which could be counted without their rows.
@@ -49,12 +96,9 @@ These fall short, or are untraced:
 
 Tallies, places, events, the report, `gaps` and the page's dates are built, and [were tried](reports/trial-of-places-and-the-library.md) by others than their authors.
 
-- A year of the whole area by day takes 1.3 to 1.5 s, and its density by month up to 3 s, for one second.
+- Ninety days of the whole area by day take 2.6 to 2.8 s, for one second a year. The page has no downloads for dates.
 - Fetching over radios is unproven among 300 craft, where a station in a corner got one reply of six. Its load of 0.9 kbit/s is the model's, from before calls were repeated.
-- `missing` says too much. On radios it lists every day while batches flow, and a lost disk marks all of that craft's earlier days for good. A retired craft hands over no tallies.
 - False events, at 0.65 a week for twenty gates, rest on one real week. Seasons, radios and 300 craft were not tried.
-- `_showing` in `node/past/gathering.py` asks all craft for labels at once, and a station with places does so whenever it looks for events. A starved one then logs errors of TLS.
-- Places are one value, so one of two concurrent saves is lost. The page has no downloads for dates.
 
 ## Running a fleet
 
@@ -71,15 +115,14 @@ Stations, rolling upgrades, `install`, `backup`, `restore`, `replace` and operat
 - Batches of 2,000 rows are three times as fast, and cut more track off from its pattern. They are a patch.
 - A `Map` that is pickled between updates loses accuracy, and rows with a `watch` get only one summary. No real file of Marine Cadastre's Parquet was tried.
 
-## The final check
+## The final check of 0.9.0
 
 [The record of clients](reports/final-check.md), [the outside scripts](reports/outside-scripts-on-0.9.0.md), [the storms](reports/long-runs-on-0.9.0.md) and [the installs](reports/installing-0.9.0.md) each name their commit. They did not all run on one.
 The record, the upgrade from 0.8.0, and the 97 scripts on doubles and wrong answers ran on the final source, cf8863ac. The record kept every promise of safety, and showed [three waits](reports/final-check.md#the-last-run) that have no test yet.
-The benchmarks still have rows that say "not measured", and `docs/accuracy.md` marks some figures as older. 0.9.0 has not been recorded in `tests/released`.
 
 ## Tests and structure
 
-- **The source has about 76,000 lines** outside `lab`, with the page's files and the kernels, for a limit of 61,000. Since 33d21218, about 3,100 lines were added and 450 deleted. The kernels are at their limit of 1,500.
+- **The source has about 81,000 lines** outside `lab`, with the page's files and the kernels, for a limit of 61,000. The kernels are at their limit of 1,500.
 - [The three excuses of the simulation](excuses-from-the-truth.md) are narrowed. That for a lost page still accepts any lost page of that craft, though 2,000 storms never used it. The half second of a discard's heir is chosen, and not proved.
 - [Three of 2,000 fresh storms fail](reports/long-runs-on-0.9.0.md), each by a slow backlog behind one link. The storms' check of tokens wrongly refuses a 410 for a receipt that names later, lost batches.
 - [Seven promises are weaker or new](reports/trial-of-radios-and-saving.md#the-promises-that-got-weaker), and [a later reading](reports/third-reading-of-tests.md) lists more. The largest: while over 15 craft are off, their streams settle after a day, where the interface says ten minutes.

@@ -131,6 +131,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A backup replaced another](a-backup-replaced-another.md)
 - [A discard took the name of a lane that stayed](a-discard-took-a-lanes-name.md)
 - [A full state folder forgot a revocation](a-full-state-folder-forgot-a-revocation.md)
+- [A station that hung hid the other](a-hung-station-hid-the-other.md)
 - [A late copy of a call undid later places](a-late-copy-undid-later-places.md)
 - [A `replace` was left half done](a-replace-was-left-half-done.md)
 - [A replay's backlog escaped a discard](a-replays-backlog-escapes-a-discard.md)
@@ -233,9 +234,11 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Clones with one host name saved nothing](clones-with-one-host-name.md)
 - [A killed `retire` stopped saves](dead-retire-stops-an-island.md)
 - [A deaf keeper made a needed one look spare](deaf-keeper-makes-another-spare.md)
+- [Deposits stayed in memory after their answers](deposits-stayed-in-memory.md)
 - [A direct link left through the radio, uncounted](direct-link-escapes-duty.md)
 - [Saved airtime overran radios that spread their duty evenly](duty-stalls-even-radios.md)
 - [An era was finished by a stream that did not hold its batches](era-finished-without-its-batches.md)
+- ["Every craft" was an earlier fleet](every-craft-was-an-earlier-fleet.md)
 - [A fine body could be given up while three disks had it](fine-body-lacked-by-stale-words.md)
 - [After an upgrade, each stream's first step was its whole body](first-step-after-an-upgrade-is-whole.md)
 - [Moved folders were set aside for a roll call that they had forgotten](forgotten-call-sets-copies-aside.md)
@@ -249,6 +252,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A craft that had given up a summary answered wrongly](given-up-summary-gives-wrong-answers.md)
 - [After a restore, a retired craft brought back the history that the fleet had left](hand-over-doubles-after-restore.md)
 - [A hand-over was not believed while a keeper stayed](hand-over-is-not-believed.md)
+- [Hand-overs started again for ever](hand-overs-started-again-for-ever.md)
 - [Reads awaited a head that they already had](head-awaits-what-it-holds.md)
 - [A craft's reads lacked a batch that it had saved for a retired one](heir-forgets-what-it-saved.md)
 - [Radios fetched a version that they held, over and over](held-version-fetched-again.md)
@@ -293,6 +297,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [One lost disk uncounted all that its craft had ever saved](one-lost-disk-uncounts-a-whole-life.md)
 - [Mirrors went to the wrong neighbours, ten seconds apart](one-way-neighbours-starve-bridge.md)
 - [Other feeds ended a feed's order](other-feeds-end-a-feeds-order.md)
+- [Past days went with one disk](past-days-went-with-one-disk.md)
 - [A batch stays pending until an absent keeper has been up](pending-awaits-absent-keeper.md)
 - [A batch waited for the keeper of a bid that never won](pending-waits-for-a-craft-that-kept-nothing.md)
 - [Three of five voters are not enough](pending-with-most-voters-up.md)
@@ -377,6 +382,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A step of the clock doubled a backlog](clock-step-doubles-backlog.md)
 - [One rock in a coastline broke every read](coastline-speck-breaks-reads.md)
 - [One header froze a craft](content-type-freezes-craft.md)
+- [Two copies answer reads on slow radios](copies-answer-on-slow-radios.md)
 - [A copy that was written over the same files was not noticed](copy-written-in-place-is-not-noticed.md)
 - [Gates, zones, grids and flows stalled every other read](costly-reads-stalled-cheap-ones.md)
 - [A craft that other programs crowd out saves late](crowded-craft-saves-late.md)
@@ -431,6 +437,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Another craft called a pending batch invalid](retry-at-swapped-address-is-invalid.md)
 - [A returning craft counted its backlog again](returning-craft-asks-nobody.md)
 - [A second administrator's machine undid a discard](second-desk-undoes-discard.md)
+- [Seven faults of feeders and sensors](seven-faults-of-feeders-and-sensors.md)
 - [Six faults of feeders and sensors](six-faults-of-feeders-and-sensors.md)
 - [A slow reader that gave way was logged as a failure](slow-readers-logged-as-failures.md)
 - [Slow readers of grids filled a craft](slow-readers-of-grids-filled-a-craft.md)
@@ -443,6 +450,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Crowds of TLS callers left a craft large](tls-crowds-ratchet-memory.md)
 - [A token did not cover a discard](token-ignores-discard.md)
 - [One feed sent two feeds' backlogs](two-feeds-one-ledger-double-backlog.md)
+- [Two tests of radios passed by their seeds](two-tests-of-radios-passed-by-their-seeds.md)
 - [Undated repeats counted at each craft](undated-reports-count-at-each-craft.md)
 - [One sector that took no write stopped all saves](unwritable-sector.md)
 - [Three calls froze craft for up to 32 s](vessel-notices-freeze-other-craft.md)
@@ -601,6 +609,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A station never fetched some days again](a-cursor-outlived-its-archive.md)
 - [A station served a damaged table, and one bad block took all its days](a-damaged-table-was-served.md)
 - [A day that craft saved beyond a broken link was called whole](a-day-beyond-a-broken-link-was-whole.md)
+- [A keeper with a new disk made days whole](a-forgetful-keeper-made-days-whole.md)
 - [A gap within one batch killed its craft](a-gap-within-a-batch-killed-its-craft.md)
 - [A day whose rows were all missing had the margin [0, 0]](a-missing-day-had-a-margin-of-nothing.md)
 - [One batch of next year became the default report](a-row-of-next-year-was-the-last-week.md)
@@ -616,6 +625,7 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [Old zone files of the system cut the days](old-system-zones-cut-the-days.md)
 - [Past days were rates times guessed hours](past-days-were-rates-times-guessed-hours.md)
 - [NetCDF with dates named no coordinate system](past-netcdf-had-no-system.md)
+- [Rows of minutes that were already watched vanished from their day](rows-of-watched-minutes-vanished.md)
 
 ## The Python client
 
