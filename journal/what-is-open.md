@@ -14,6 +14,7 @@ Fresh seeds begin at 270000, for worlds and for storms. Those from 700000 to 700
 5. `retirement_hits_the_other_copys_craft` needs a craft's nonce in its certificate. A backup of the folder from before any packing can hand out first data twice, if its first command is an offline `pack` or `move`.
 6. The feeder still [cuts a pipe into a recording and a live part](one-record-for-each-text.md), where one reader with a verdict for each row is due. It can count a few reports twice: after a power cut, since its repeats are not synced; an undated vessel at rest; and `wrong_clock_resends_autopilots_list`, which is new. A stand-in learns a discarded backlog if neither it nor the feeder has heard.
 7. Storm 227183 and the rollback of five craft in six were not traced. Nor were N7 and N12.
+8. A command's name counts as on three disks even if they share a machine. A repeated call can count an answer of up to a minute ago, from a disk that has since been lost. Both were read, and not run.
 
 ## Keys
 
@@ -41,6 +42,7 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 - Storm 700169 had no fresh save in 5 s on radios. Deposits of tallies may delay saves.
 - [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s. Sensors and operators still call all craft at once (N55).
 - On a machine with a load of 140, a freshly upgraded craft refused a batch as overloaded, in `admin/test_formats.py`. Whether its first fold has become slower was not measured.
+- [Some tests got weaker](reports/reading-of-0.10.0s-tests.md): the storms allow memory for each tally, and do not bound their number.
 - The rolling upgrade with real 0.9.0 is in the suite, but names on radios were not tried in it.
 
 ## Speed, and what the fixes cost

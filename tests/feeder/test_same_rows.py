@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import sqlite3
 import tarfile
 import time
@@ -119,7 +120,9 @@ def test_an_earlier_releases_files_are_not_counted_again_and_its_backlog_goes_ou
     with tarfile.open(archive) as packed:
         packed.extractall(tmp_path, filter="data")
     then = json.loads((tmp_path / "craft.json").read_text())
-    for path in tmp_path.glob("wakemap/live-*.sqlite") if archive.name > "0.9" else ():
+    for path in (
+        tmp_path.glob("wakemap/live-*.sqlite") if not re.match(r"0\.[1-8]\.", archive.name) else ()
+    ):
         with closing(Backlog(path)) as backlog:  # It can tell that it was unpacked.
             backlog.adopt()
     with serving(ScriptedCraft()) as craft:

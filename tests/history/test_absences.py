@@ -117,6 +117,12 @@ def test_a_craft_without_a_sound_record_is_awaited_from_its_last_rows(fleet, tmp
     assert fleet.open_days(3 * DAY_S) == {0: 0}
 
 
+def test_a_clock_that_is_behind_for_a_moment_closes_no_day(fleet):
+    fleet.open_days()
+    fleet.open_days(-9 * DAY_S, off=[0])
+    assert fleet.open_days(12 * DAY_S)[0] <= 0
+
+
 def test_a_row_of_next_year_does_not_count_as_news(fleet):
     fleet.save(0, MONDAY + 365)
     fleet.open_days()

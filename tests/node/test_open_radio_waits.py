@@ -155,5 +155,5 @@ def staleness_while_a_third_catches_up(folder, seed):
 @known("answers to craft that lack wholes may borrow airtime, and then jam the channel")
 def test_answers_stay_fresh_while_a_third_of_the_fleet_catches_up(tmp_path):
     each_s = sorted(staleness_while_a_third_catches_up(tmp_path / str(n), n) for n in range(7))
-    require(each_s[-2] <= 60)  # About one draw in nine is longer.
+    require(each_s[-2] <= 60 and each_s[-1] <= 120)  # About one draw in nine passes 60.
     assert each_s[-1] <= 10

@@ -60,10 +60,12 @@ class Absences:
         card = self._craft.cards.get(member)
         return bool(card and any(isinstance(note, RollCall) for note in card.presence.notes))
 
-    def _until_today(self) -> dict[int, _Heard]:
-        """A later day is that of a clock which has since been put right."""
-        today = self._grid.day(time.time())
-        return {member: its for member, its in self._heard.items() if its.by_clock <= today}
+    def _until_today(self, accounts: Mapping[int, Account]) -> dict[int, _Heard]:
+        """A later day shows that the clock was wrong, then or now. The craft's rows stand in."""
+        today, heard = self._grid.day(time.time()), dict(self._heard)
+        for member in (member for member, its in self._heard.items() if its.by_clock > today):
+            heard[member] = _Heard(min(self._newest(member, accounts)[0] or today, today), 0)
+        return heard
 
     def _day(self, at: float) -> int:
         return self._grid.day(time.time() - self._craft.age_s(at))
@@ -77,7 +79,7 @@ class Absences:
 
     def note(self, accounts: Mapping[int, Account]) -> None:
         """About once a second."""
-        craft, heard = self._craft, self._until_today()
+        craft, heard = self._craft, self._until_today(accounts)
         leader = max(accounts, key=lambda its: accounts[its].last_day, default=craft.me)
         fleets_day, _ = self._newest(leader, accounts)
         added, self._members = (
@@ -108,7 +110,7 @@ class Absences:
     def first_days(self, accounts: Mapping[int, Account]) -> dict[int, int]:
         """By craft that is out of reach."""
         today, found = self._grid.day(time.time()), dict[int, _Heard]()
-        craft, roster, noted = self._craft, self._craft.roster, self._until_today()
+        craft, roster, noted = self._craft, self._craft.roster, self._until_today(accounts)
         notes = (note for card in craft.cards.values() for note in card.presence.notes)
         handed = (note.crafts for note in notes if isinstance(note, HandedOver))
         leaving = roster.handing_over.difference(roster.stations, *handed)
