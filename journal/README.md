@@ -33,6 +33,7 @@ To carry the work on, start from [what is open](what-is-open.md).
 | [What a station lacks](what-a-station-lacks.md) | A day is whole once every craft has been heard since. Stations ask by positions, and tables are a cache. |
 | [A past figure is what was seen](what-was-seen.md) | Each gap in a watch is treated by its cause, and silence goes into the margin. |
 | [A value for each name](a-value-for-each-name.md) | Names and places are registers under one join, on three disks. |
+| [What the first fixes cost](what-0.10.0s-fixes-cost.md) | Old and new, timed in turn. Real radios pay 13 kbit/s. |
 | [One record for each text](one-record-for-each-text.md) | A pipe's text is placed by a row and proved by hashes, and its repeats are kept on disk. |
 
 ## The rules that 0.9.0 changed

@@ -28,7 +28,7 @@ Fresh seeds begin at 270000, for worlds and for storms. Those from 700000 to 700
 - `wrong_clock_at_boot_misdates_rows`: the fleet's time has no votes at a craft's first folds. A backlog that is saved before the clock is set is misdated too. `quiet_watch_takes_the_wall_clock` dates an empty watch at its arrival, before the model can put it after its source's last.
 - [A sparse file's high edge](what-was-seen.md#a-miss) is five times its figure. No margin knows that a day came from a rounded draft. A box of 20 degrees finds no watch, since its probes are 5 km apart.
 - Two ledgers that fed the same AIS under 0.9.0 now count double on those days. Rows without a watch, in new water and in minutes that are sealed, read as unwatched.
-- The model's changes were scored on one seed of 28 of the 32 kinds of world, before their last three fixes. The doubt of false plots was tuned on one test. [Some true watches still read wrongly](bugs/true-watches-gave-wrong-counts.md).
+- The model's changes were scored on one seed of 28 of the 32 kinds of world, before their last three fixes. The doubt of false plots was tuned on one test, and leaves files out. [Some true watches still read wrongly](bugs/true-watches-gave-wrong-counts.md).
 
 ## The page
 
@@ -39,8 +39,9 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 
 - Craft that reach each other only through stations never save or hand over, in five cases. `relayed_save_outlives_its_round` and `calls_stay_pending_when_a_station_wins_the_id` lie beside them.
 - `backlog_freezes_its_craft`, `watch_misses_a_stream_after_a_lost_disk`, `lost_disk_saves_nothing_on_radio` and `replacement_answers_late_on_radio` were not tried. [Two attempts at copies on slow radios failed](bugs/copies-answer-on-slow-radios.md).
+- `radio_page_skips_a_forks_part` still fails after one fix: on radios, a third of a day stays listed as missing after a traceless rollback.
 - Storm 700169 had no fresh save in 5 s on radios. Deposits of tallies may delay saves.
-- [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s. Sensors and operators still call all craft at once (N55).
+- [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s, and over the script's 170 on a busy machine. Sensors and operators still call all craft at once (N55).
 - On a machine with a load of 140, a freshly upgraded craft refused a batch as overloaded, in `admin/test_formats.py`. Whether its first fold has become slower was not measured.
 - [Some tests got weaker](reports/reading-of-0.10.0s-tests.md): the storms allow memory for each tally, and do not bound their number.
 - The rolling upgrade with real 0.9.0 is in the suite, but names on radios were not tried in it.
@@ -49,7 +50,7 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 
 Flying for hours is next: the group `large`, and the two sections on reads and radios below. [The fixes' costs](what-0.10.0s-fixes-cost.md) add to them.
 
-- Tallies take [4 to 5 kbit/s](saving-the-tally.md), for the 3 that were accepted. Midnight, when all craft seal at once, roaming craft, and nearly full direct links with real drafts were not measured.
+- **The busiest real channel has gained 13 kbit/s,** for the 3 that were accepted, and a few batches are now refused. The model gives tallies [4 to 5](saving-the-tally.md), and the gap is untraced. Midnight, when all craft seal at once, roaming craft, and nearly full direct links with real drafts were not measured.
 - A past question about the whole area takes twice as long. The feeder's changes were not timed.
 - **The source has grown by about 4,900 lines,** where it was not to grow. Format 8's rules of names must stay until format 10, and tallies, stations and the feeder each gained more than they lost.
 

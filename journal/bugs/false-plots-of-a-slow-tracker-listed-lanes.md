@@ -23,3 +23,5 @@ Of 32 kinds of world with 24 craft on seed 260401, the first rule changed the sc
 **Left.** A slow tracker with over 60% false plots is believed as before. While first rows are doubted, a past day lacks each vessel's first row.
 
 **Test.** `model/test_slow_sensors.py`, `test_a_false_plot_with_an_id_of_its_own_is_no_vessel`.
+
+The doubt also changed sound files, whose sectors leave some vessels a single row at a craft. In `model/test_rates.py` two estuaries of five then kept under 80% of their ids overnight. So files are never doubted, and a log with false plots reads as in 0.9.0.

@@ -131,7 +131,7 @@ def test_status_says_when_each_receiver_last_heard_anything(lan):
     eventually(lambda: members(lan, 0)[1]["receiver_silent_s"] == 60, within_s=100)
     table = ask(lan, 0, "status").stdout
     assert re.search(r"craft-000 .* \(no live feed\)\ncraft-001 .* over 60 s ago", table)
-    lan.sh(1, "bash -c 'echo noise > /dev/udp/127.0.0.1/10110'")
+    lan.sh(1, "bash -c 'echo \\$GPTXT,01,01,02,ok*49 > /dev/udp/127.0.0.1/10110'")
     eventually(lambda: re.search("craft-001 .* within a minute", ask(lan, 0, "status").stdout))
 
 

@@ -58,7 +58,7 @@ class Sensor(msgspec.Struct):
 
     hurried: bool = False
     faulty_t: float = 0.0
-    """When it last followed too few of its rows."""
+    """Until then, an id that came once shows no false plot: it followed too few of its rows."""
 
     def scan_times(self, batch: Batch) -> Floats:
         """Of rows without ids, before they are followed. It also judges how they are scanned."""
@@ -121,7 +121,7 @@ class Sensor(msgspec.Struct):
         excess = int(likely.sum()) - len(z) * self.followed_share
         self.followed_share += excess / (len(z) + _SENSOR_ROWS)
         if self.followed_share < settings.MOSTLY_FOLLOWED:
-            self.faulty_t = float(rows[-1, 0])
+            self.faulty_t = max(self.faulty_t, float(rows[-1, 0]))
         if found := lost and (likely & (steps[:, 0] != 0)).sum() >= settings.CONFIRMED_HITS:
             self.estimates[2], self.rows = interval_s, 0
         if found or self.batches < _SENSOR_ROWS or self.batches % 4 == 0:
