@@ -48,7 +48,7 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 
 ## Speed, and what the fixes cost
 
-Flying for hours is next: the group `large`, and the two sections on reads and radios below. [The fixes' costs](what-0.10.0s-fixes-cost.md) add to them.
+Flying for hours is next: the group `large`, whose week-old map takes too long for the suite, and the two sections on reads and radios below. [The fixes' costs](what-0.10.0s-fixes-cost.md) add to them.
 
 - **The busiest real channel has gained 13 kbit/s,** for the 3 that were accepted, and a few batches are now refused. The model gives tallies [4 to 5](saving-the-tally.md), and the gap is untraced. Midnight, when all craft seal at once, roaming craft, and nearly full direct links with real drafts were not measured.
 - A past question about the whole area takes twice as long. The feeder's changes were not timed.

@@ -72,7 +72,7 @@ def from_operator(operator: "Operator", period: Period = "present") -> Source:
         )
         columns = found.point, pattern, found.weight, mean, found.cov, found.mean_cov
         density = np.zeros(len(xy))
-        density[found.point] = found.density
+        density[found.point] = np.nan_to_num(found.density)
         return Answers(
             ids, *columns, parts, density, sum(pattern["vessels"] for pattern in patterns)
         )
