@@ -438,7 +438,6 @@ A bug that crosses components stands where most of its tests are, or else under 
 - [A returning craft counted its backlog again](returning-craft-asks-nobody.md)
 - [A second administrator's machine undid a discard](second-desk-undoes-discard.md)
 - [Seven faults of feeders and sensors](seven-faults-of-feeders-and-sensors.md)
-- [Six faults of feeders and sensors](six-faults-of-feeders-and-sensors.md)
 - [A slow reader that gave way was logged as a failure](slow-readers-logged-as-failures.md)
 - [Slow readers of grids filled a craft](slow-readers-of-grids-filled-a-craft.md)
 - [Small reads skipped every line, and refusals came late](small-reads-skipped-every-line.md)
