@@ -19,3 +19,6 @@ processor 98% of that. A save needs some work, so no change of the craft bounds 
 is [the wait for a quorum](../waits.md). A new feed saved after 2.2 s beside 16 busy programs.
 
 **Test.** `tests/node/test_crowded_out.py` holds that a craft with a thirtieth of a core goes on saving.
+
+That test failed twice in the whole suite, though its saves take about 50 ms of the processor in both 0.9.0 and 0.10.0. An independent reader saw that the scenario `starved` pins 30 craft to the same core, which leaves this one far less than a thirtieth.
+So it now takes the first core. We first raised its priority instead, which would have starved that scenario.

@@ -10,7 +10,7 @@ from calls import Caller, rows
 
 @pytest.mark.long
 def test_with_a_thirtieth_of_a_core_it_replaces_two_dead_keepers(make_fleet):
-    fleet, core = make_fleet(8), {max(os.sched_getaffinity(0))}
+    fleet, core = make_fleet(8), {min(os.sched_getaffinity(0))}  # `starved` crowds the last.
     craft = Caller(fleet.running)
     feed = craft.feed()
     with ExitStack() as stack:
