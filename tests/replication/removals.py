@@ -160,7 +160,7 @@ def as_one_batch(after_batch):
 
 def from_any_item(on_bequest):
     def take(self, craft, bequest):
-        self._coming.setdefault((craft, bequest.checksum), (bequest.item, b""))
+        self._coming.setdefault((craft, bequest.checksum), (bequest.item, b"", 0.0))
         return on_bequest(self, craft, bequest)
 
     return take
