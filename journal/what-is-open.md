@@ -44,6 +44,7 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 - [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s, and over the script's 170 on a busy machine. Sensors and operators still call all craft at once (N55).
 - On a machine with a load of 140, a freshly upgraded craft refused a batch as overloaded, in `admin/test_formats.py`. Whether its first fold has become slower was not measured.
 - [Some tests got weaker](reports/reading-of-0.10.0s-tests.md): the storms allow memory for each tally, and do not bound their number.
+- The whole suite last ran at c1e93766, in 25 minutes before the open cases. Two tests failed there, and pass alone since they were mended. `tests/durations.json` lacks the new tests.
 - The rolling upgrade with real 0.9.0 is in the suite, but names on radios were not tried in it.
 
 ## Speed, and what the fixes cost

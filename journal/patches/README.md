@@ -61,4 +61,4 @@ These designs were built, and lost, were replaced or are unfinished. `git apply 
 | [write-a-callers-card](write-a-callers-card.patch) | 90056d54 | [lost-disk-saves-in-a-finished-round](../bugs/lost-disk-saves-in-a-finished-round.md) |
 
 `adapted-bug-scripts.patch` applies to no commit. It adapts the bug scripts that outside testers wrote, which are not in this repository.
-`testers-scripts.patch` applies to those scripts too. It adds the scripts of 0.10.0's testers, as the group `trial`, and adapts four others to the new rules of past days and names.
+`testers-scripts.patch` applies to those scripts too. It adds the scripts of 0.10.0's testers, as the group `trial`, adapts four others to the new rules of past days and names, and takes a race out of a fifth.
