@@ -19,7 +19,7 @@ Fresh seeds begin at 270000, for worlds and for storms. Those from 700000 to 700
 ## Keys
 
 - A batch that a craft folds before it hears of a theft counts. Any bundle opens a station's requests, and 0.9.0's backups.
-- Under a duty, a caller that offers the commands' protocol in its TLS hello gets their share of the air, with no key.
+- Under a duty, a caller that offers the commands' protocol in its TLS hello gets their share of the air, with no key. **That is new, and weakens `security.md`'s promise on outsiders.** In 0.9.0 callers got a quarter of the duty. The larger share should begin only after a proof of the key.
 - A member with altered code can give a name a count that leaves the roster's version no room. An offset in the signed roster would end that.
 
 ## Counts, dates and events
@@ -43,7 +43,7 @@ An hour after a closure still has its traffic. The report's change disagrees wit
 - Storm 700169 had no fresh save in 5 s on radios. Deposits of tallies may delay saves.
 - [A spent duty](bugs/a-spent-duty-locked-the-administrator-out.md) makes `retire` take 160 s, and over the script's 170 on a busy machine. Sensors and operators still call all craft at once (N55).
 - On a machine with a load of 140, a freshly upgraded craft refused a batch as overloaded, in `admin/test_formats.py`. Whether its first fold has become slower was not measured.
-- [Some tests got weaker](reports/reading-of-0.10.0s-tests.md): the storms allow memory for each tally, and do not bound their number.
+- [Some tests got weaker](reports/reading-of-0.10.0s-tests.md): the storms allow memory for each tally, and do not bound their number. A second reader found that they now wait up to 120 s for days before they check late answers and memory, so both checks should also run before that wait. `stage.py` no longer raises when a station has ended.
 - The whole suite last ran at c1e93766, in 25 minutes before the open cases. Two tests failed there, and pass alone since they were mended. `tests/durations.json` lacks the new tests.
 - The rolling upgrade with real 0.9.0 is in the suite, but names on radios were not tried in it.
 
